@@ -1,0 +1,82 @@
+// Package api defines the types, limits and errors that clients and nodes share.
+package api
+
+import (
+	"strings"
+	"time"
+)
+
+// Version numbers the events of one stream, from 0 and without gaps.
+type Version int64
+
+// Expected versions other than a number. NoStream is also the last version of
+// a stream that has no events.
+const (
+	NoStream     Version = -1
+	AnyVersion   Version = -2
+	StreamExists Version = -3
+)
+
+// Position numbers the events of one realm, from 1 and without gaps.
+type Position uint64
+
+// Cursor is a point in a replay: a Position in the replay of one realm, and the
+// count of events so far in the merged order. Cursor 0 precedes the first event.
+type Cursor uint64
+
+// NewEvent is an event to append.
+type NewEvent struct {
+	// ID is unique within the stream. A retry must reuse it.
+	ID       string
+	Type     string
+	Data     []byte
+	Metadata []byte
+	// Binary marks Data as opaque bytes even if it is valid JSON.
+	Binary bool
+	// Seal closes the stream. Only the last event of a StreamAppend may set it.
+	Seal bool
+}
+
+// Event is a stored event. Data and Metadata may share memory with a cache and
+// must not be modified.
+type Event struct {
+	NewEvent
+	// Stream is REALM/NAME.
+	Stream   string
+	Version  Version
+	Position Position
+	// Cursor resumes the replay that returned this event. It is 0 in a stream read.
+	Cursor Cursor
+	// Time is the commit time in UTC. It never decreases within a realm.
+	Time time.Time
+	// EndsAppend is true for the last event of an atomic append.
+	EndsAppend bool
+}
+
+// SplitStream returns the realm and the name of a REALM/NAME stream.
+func SplitStream(stream string) (realm, name string) {
+	realm, name, _ = strings.Cut(stream, "/")
+	return realm, name
+}
+
+// CanonicalEventID returns the form in which event IDs are compared: a UUID in
+// lower case, and any other ID unchanged.
+func CanonicalEventID(id string) string {
+	if len(id) != 36 {
+		return id
+	}
+	lower := strings.ToLower(id)
+	if lower == id {
+		return id
+	}
+	for index := range len(id) {
+		allowed := "0123456789abcdefABCDEF"
+		if index == 8 || index == 13 || index == 18 || index == 23 {
+			allowed = "-"
+		}
+		if strings.IndexByte(allowed, id[index]) < 0 {
+			return id
+		}
+	}
+	return lower
+}

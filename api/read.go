@@ -1,0 +1,97 @@
+package api
+
+import "time"
+
+// ReadStreamRequest selects one page of a stream.
+type ReadStreamRequest struct {
+	Stream string
+	// From is the first version returned. With Backward, a value past the last
+	// version, such as StreamEnd, starts at the last version.
+	From     Version
+	Backward bool
+	// Limit is at most MaxPageEvents; 0 means DefaultPageEvents. A page is also
+	// cut after MaxPageBytes, so a short page does not imply the end.
+	Limit int
+	// Stale reads the node's committed prefix without contacting a majority.
+	Stale bool
+	// Wait blocks a forward read until version From exists, instead of
+	// returning an empty page or CodeNotFound.
+	Wait bool
+	// MinPosition blocks until the stream's realm is readable up to this position.
+	MinPosition Position
+}
+
+// StreamEnd is a version past the end of every stream.
+const StreamEnd Version = 1<<63 - 1
+
+// StreamPage is one page of a stream.
+type StreamPage struct {
+	Events      []Event
+	LastVersion Version
+	Sealed      bool
+	// Mirror says how current the page is. It is nil for the local realm.
+	Mirror *MirrorStatus
+}
+
+// ReadEventsRequest selects one page of a replay.
+type ReadEventsRequest struct {
+	// Realm is the origin to replay by position; empty means the merged order.
+	Realm string
+	After Cursor
+	// Backward returns the events with a cursor below After, newest first.
+	// After 0 then starts at the head.
+	Backward bool
+	// Limit is as in ReadStreamRequest.
+	Limit  int
+	Filter Filter
+	// Stale is as in ReadStreamRequest.
+	Stale bool
+	// Wait blocks a forward read until the page has an event or its Cursor exceeds After.
+	Wait bool
+	// MinPosition blocks until Realm is readable up to this position.
+	MinPosition Position
+}
+
+// Filter restricts a replay. The zero value matches every event.
+type Filter struct {
+	// StreamPrefix includes the realm.
+	StreamPrefix string
+	// Types matches any of the listed event types.
+	Types []string
+	// Since is inclusive and Until is exclusive. A zero time is unbounded.
+	Since, Until time.Time
+}
+
+// EventPage is one page of a replay. A page may be empty although End is false.
+type EventPage struct {
+	Events []Event
+	// Cursor is the next request's After.
+	Cursor Cursor
+	// End is true if no further event matched at the time of the read.
+	End bool
+	// Mirror is set in the replay of one remote realm.
+	Mirror *MirrorStatus
+}
+
+// ListStreamsRequest selects one page of stream names, in byte order.
+type ListStreamsRequest struct {
+	// Prefix includes the realm; empty lists all readable realms.
+	Prefix string
+	// After is the last name of the previous page.
+	After string
+	Limit int
+	Stale bool
+}
+
+// StreamInfo describes the end of a stream.
+type StreamInfo struct {
+	Stream      string  `json:"stream"`
+	LastVersion Version `json:"last_version"`
+	Sealed      bool    `json:"sealed"`
+}
+
+// StreamList is one page of streams.
+type StreamList struct {
+	Streams []StreamInfo `json:"streams"`
+	End     bool         `json:"end"`
+}

@@ -1,0 +1,106 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/notify"
+)
+
+const (
+	handshakeTimeout = 15 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// Security encrypts a connection and proves the identity of its other end.
+type Security interface {
+	SecureClient(ctx context.Context, conn net.Conn) (net.Conn, Identity, error)
+	SecureServer(ctx context.Context, conn net.Conn) (net.Conn, Identity, error)
+}
+
+// Endpoint implements Network for one listener. Set its exported fields before first use.
+type Endpoint struct {
+	Local Identity
+	// AcceptsOtherRealms selects the callers: nodes of other realms, or else only peers.
+	AcceptsOtherRealms bool
+	// Security is nil for plain connections, on which identities are unproven.
+	Security Security
+	// DialSocket opens a socket; nil selects TCP.
+	DialSocket func(ctx context.Context, address string) (net.Conn, error)
+
+	handlers sync.Map
+}
+
+// Handle implements Network.
+func (e *Endpoint) Handle(channel Channel, handler Handler) { e.handlers.Store(channel, handler) }
+
+// DialTCP opens a TCP connection to address.
+func DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// Dial implements Network.
+func (e *Endpoint) Dial(ctx context.Context, address string, expected Identity, channel Channel) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	dialSocket := e.DialSocket
+	if dialSocket == nil {
+		dialSocket = DialTCP
+	}
+	socket, err := dialSocket(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	stopCancellation := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	conn, err := e.runClientHandshake(ctx, socket, expected, channel)
+	if !stopCancellation() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	return conn, nil
+}
+
+// Serve accepts connections until ctx is done, then closes listener and waits for the handlers.
+func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) error {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			handlers.Go(func() { e.serveSocket(ctx, socket) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			slog.Warn("accept failed", "address", listener.Addr().String(), "error", err)
+			_ = notify.Sleep(ctx, acceptRetryDelay)
+		}
+	}
+}
+
+func (e *Endpoint) serveSocket(ctx context.Context, socket net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	conn, handler, err := e.runServerHandshake(ctx, socket)
+	if err != nil {
+		slog.Debug("handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err)
+		return
+	}
+	_ = socket.SetDeadline(time.Time{})
+	handler(ctx, conn)
+}

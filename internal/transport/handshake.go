@@ -1,0 +1,125 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+const (
+	helloMagic      = "RLOG"
+	protocolVersion = 1
+)
+
+// hello is the one message that each end sends. On the wire it follows
+// helloMagic, protocolVersion and its 16-bit length.
+type hello struct {
+	Realm   string  `json:"realm"`
+	Node    string  `json:"node"`
+	Channel Channel `json:"channel,omitempty"`
+	Refusal string  `json:"refusal,omitempty"`
+}
+
+func (h hello) identity() Identity { return Identity{Realm: h.Realm, Node: h.Node} }
+
+func writeHello(writer io.Writer, message hello) error {
+	body, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	header := binary.BigEndian.AppendUint16(append([]byte(helloMagic), protocolVersion), uint16(len(body)))
+	_, err = writer.Write(append(header, body...))
+	return err
+}
+
+func readHello(reader io.Reader) (message hello, err error) {
+	var header [len(helloMagic) + 3]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return message, err
+	}
+	if string(header[:len(helloMagic)]) != helloMagic {
+		return message, errors.New("the other end uses another protocol; check the port, and that both ends or neither use TLS")
+	}
+	if version := header[len(helloMagic)]; version != protocolVersion {
+		return message, fmt.Errorf("the other end uses protocol version %d; this release supports %d", version, protocolVersion)
+	}
+	body := make([]byte, binary.BigEndian.Uint16(header[len(helloMagic)+1:]))
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return message, err
+	}
+	if err := json.Unmarshal(body, &message); err != nil {
+		return message, err
+	}
+	return message, api.ValidateRealm(message.Realm)
+}
+
+func (e *Endpoint) checkClaim(claimed, proven Identity) error {
+	if e.Security != nil && claimed != proven {
+		return fmt.Errorf("node %.255q of realm %q presented the certificate of node %q of realm %q", claimed.Node, claimed.Realm, proven.Node, proven.Realm)
+	}
+	return nil
+}
+
+func (e *Endpoint) runClientHandshake(ctx context.Context, socket net.Conn, expected Identity, channel Channel) (conn *Conn, err error) {
+	var proven Identity
+	if e.Security != nil {
+		if socket, proven, err = e.Security.SecureClient(ctx, socket); err != nil {
+			return nil, err
+		}
+	}
+	if err := writeHello(socket, hello{Realm: e.Local.Realm, Node: e.Local.Node, Channel: channel}); err != nil {
+		return nil, err
+	}
+	reply, err := readHello(socket)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.checkClaim(reply.identity(), proven); err != nil {
+		return nil, err
+	}
+	if reply.Realm != expected.Realm || expected.Node != "" && reply.Node != expected.Node {
+		return nil, fmt.Errorf("reached node %q of realm %q, expected node %q of realm %q", reply.Node, reply.Realm, expected.Node, expected.Realm)
+	}
+	if reply.Refusal != "" {
+		return nil, fmt.Errorf("node %q refused the connection: %s", reply.Node, reply.Refusal)
+	}
+	return &Conn{Conn: socket, Remote: reply.identity()}, nil
+}
+
+func (e *Endpoint) runServerHandshake(ctx context.Context, socket net.Conn) (conn *Conn, handler Handler, err error) {
+	var proven Identity
+	if e.Security != nil {
+		if socket, proven, err = e.Security.SecureServer(ctx, socket); err != nil {
+			return nil, nil, err
+		}
+	}
+	request, err := readHello(socket)
+	if err == nil {
+		handler, err = e.selectHandler(request, proven)
+	}
+	reply := hello{Realm: e.Local.Realm, Node: e.Local.Node}
+	if err != nil {
+		reply.Refusal = err.Error()
+	}
+	return &Conn{Conn: socket, Remote: request.identity()}, handler, errors.Join(err, writeHello(socket, reply))
+}
+
+func (e *Endpoint) selectHandler(request hello, proven Identity) (Handler, error) {
+	if err := e.checkClaim(request.identity(), proven); err != nil {
+		return nil, err
+	}
+	if (request.Realm != e.Local.Realm) != e.AcceptsOtherRealms {
+		return nil, fmt.Errorf("this port of realm %q does not accept nodes of realm %q", e.Local.Realm, request.Realm)
+	}
+	handler, found := e.handlers.Load(request.Channel)
+	if !found {
+		return nil, fmt.Errorf("channel %.64q is not served", request.Channel)
+	}
+	return handler.(Handler), nil
+}

@@ -1,0 +1,140 @@
+package vfs
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// sectorBytes is the unit that a disk writes atomically.
+const sectorBytes = 512
+
+// entryChange is one atomic change of a directory; a nil inode removes the name.
+type entryChange map[string]*inode
+
+func (c entryChange) applyTo(entries map[string]*inode) {
+	for name, node := range c {
+		if node == nil {
+			delete(entries, name)
+		} else {
+			entries[name] = node
+		}
+	}
+}
+
+// inode is a directory if entries is not nil, and otherwise a file.
+type inode struct {
+	number uint64
+
+	entries, durableEntries map[string]*inode
+	unsyncedChanges         []entryChange
+
+	// data equals durableData outside [dirtyStart, dirtyEnd), up to the shorter length.
+	data, durableData    []byte
+	dirtyStart, dirtyEnd int
+}
+
+func newDirectory() *inode {
+	return &inode{entries: map[string]*inode{}, durableEntries: map[string]*inode{}}
+}
+
+func (n *inode) changeEntries(change entryChange) {
+	change.applyTo(n.entries)
+	n.unsyncedChanges = append(n.unsyncedChanges, change)
+}
+
+func (n *inode) syncEntries() {
+	n.durableEntries, n.unsyncedChanges = maps.Clone(n.entries), nil
+}
+
+func resizeBytes(data []byte, size int) []byte {
+	if size <= len(data) {
+		return data[:size]
+	}
+	return append(data, make([]byte, size-len(data))...)
+}
+
+func (n *inode) markDirty(start, end int) {
+	if n.dirtyStart == n.dirtyEnd {
+		n.dirtyStart, n.dirtyEnd = start, end
+	}
+	n.dirtyStart, n.dirtyEnd = min(n.dirtyStart, start), max(n.dirtyEnd, end)
+}
+
+func (n *inode) resize(size int) {
+	if size > len(n.data) {
+		n.markDirty(len(n.data), size)
+	}
+	n.data = resizeBytes(n.data, size)
+}
+
+func (n *inode) syncData() {
+	n.durableData = resizeBytes(n.durableData, len(n.data))
+	if end := min(n.dirtyEnd, len(n.data)); n.dirtyStart < end {
+		copy(n.durableData[n.dirtyStart:], n.data[n.dirtyStart:end])
+	}
+	n.dirtyStart, n.dirtyEnd = 0, 0
+}
+
+func (n *inode) countBytes() int64 {
+	total := int64(len(n.data))
+	for _, child := range n.entries {
+		total += child.countBytes()
+	}
+	return total
+}
+
+// crash returns a fully durable tree with a random subset of the unsynced changes.
+func (n *inode) crash(random *rand.Rand) *inode {
+	drawSurvival := func() bool { return random != nil && random.IntN(2) == 0 }
+	result := &inode{number: n.number, entries: maps.Clone(n.durableEntries)}
+	if n.entries != nil {
+		for _, change := range n.unsyncedChanges {
+			if drawSurvival() {
+				change.applyTo(result.entries)
+			}
+		}
+		for _, name := range slices.Sorted(maps.Keys(result.entries)) {
+			result.entries[name] = result.entries[name].crash(random)
+		}
+		result.syncEntries()
+		return result
+	}
+	result.data = slices.Clone(n.durableData)
+	if drawSurvival() {
+		result.data = resizeBytes(result.data, len(n.data))
+	}
+	end := min(n.dirtyEnd, len(n.data), len(result.data))
+	for offset := n.dirtyStart / sectorBytes * sectorBytes; offset < end; offset += sectorBytes {
+		if drawSurvival() {
+			copy(result.data[offset:], n.data[offset:min(offset+sectorBytes, end)])
+		}
+	}
+	result.durableData = slices.Clone(result.data)
+	return result
+}
+
+// clone deep-copies the tree. The map clones preserves the sharing of inodes.
+func (n *inode) clone(clones map[*inode]*inode, numberOffset uint64) *inode {
+	if n == nil || clones[n] != nil {
+		return clones[n]
+	}
+	cloneEntries := func(entries map[string]*inode) map[string]*inode {
+		entries = maps.Clone(entries)
+		for name, child := range entries {
+			entries[name] = child.clone(clones, numberOffset)
+		}
+		return entries
+	}
+	result := &inode{
+		number:  n.number + numberOffset,
+		entries: cloneEntries(n.entries), durableEntries: cloneEntries(n.durableEntries),
+		data: slices.Clone(n.data), durableData: slices.Clone(n.durableData),
+		dirtyStart: n.dirtyStart, dirtyEnd: n.dirtyEnd,
+	}
+	for _, change := range n.unsyncedChanges {
+		result.unsyncedChanges = append(result.unsyncedChanges, cloneEntries(change))
+	}
+	clones[n] = result
+	return result
+}

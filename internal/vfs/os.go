@@ -1,0 +1,156 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS is the operating system's filesystem. The zero value is ready to use.
+type OS struct {
+	syncDelay atomic.Int64
+}
+
+// SetSyncDelay adds delay to every later Sync and SyncDir, for fault injection.
+// It also applies to calls that are waiting.
+func (o *OS) SetSyncDelay(delay time.Duration) { o.syncDelay.Store(int64(delay)) }
+
+func (o *OS) waitSyncDelay() {
+	if o.syncDelay.Load() == 0 {
+		return
+	}
+	for start := time.Now(); ; {
+		remaining := time.Duration(o.syncDelay.Load()) - time.Since(start)
+		if remaining <= 0 {
+			return
+		}
+		time.Sleep(min(remaining, 50*time.Millisecond))
+	}
+}
+
+func (o *OS) openFile(path string, flags int) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &osFile{File: file, fs: o}, nil
+}
+
+// Create implements FS.
+func (o *OS) Create(path string) (File, error) { return o.openFile(path, os.O_CREATE|os.O_TRUNC) }
+
+// Open implements FS.
+func (o *OS) Open(path string) (File, error) { return o.openFile(path, 0) }
+
+// Remove implements FS.
+func (*OS) Remove(path string) error { return os.RemoveAll(path) }
+
+// Rename implements FS.
+func (*OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// MkdirAll implements FS. It syncs the parent of an existing directory too,
+// because the process that created it may have been killed before its own sync.
+func (o *OS) MkdirAll(path string) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	err := os.Mkdir(path, 0o700)
+	if errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err = o.MkdirAll(parent); err == nil {
+			err = os.Mkdir(path, 0o700)
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return o.SyncDir(parent)
+}
+
+// List implements FS.
+func (*OS) List(directory string) ([]string, error) {
+	entries, err := os.ReadDir(directory)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+// SyncDir implements FS.
+func (o *OS) SyncDir(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	o.waitSyncDelay()
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Lock implements FS.
+func (*OS) Lock(path string) (io.Closer, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s is locked by another process: %w", path, err), file.Close())
+	}
+	return file, nil
+}
+
+// Stamp implements FS.
+func (*OS) Stamp(path string) (Stamp, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
+		return Stamp{}, &fs.PathError{Op: "statx", Path: path, Err: err}
+	}
+	stamp := Stamp{Inode: status.Ino}
+	if status.Mask&unix.STATX_BTIME != 0 {
+		stamp.BirthNanos = time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
+	}
+	return stamp, nil
+}
+
+// FreeBytes implements FS.
+func (*OS) FreeBytes(directory string) (uint64, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	return status.Bavail * uint64(status.Bsize), nil
+}
+
+type osFile struct {
+	*os.File
+	fs *OS
+}
+
+func (f *osFile) Sync() error {
+	f.fs.waitSyncDelay()
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	// Control holds a reference, so a concurrent Close cannot recycle the descriptor.
+	var syncErr error
+	if err := raw.Control(func(descriptor uintptr) { syncErr = unix.Fdatasync(int(descriptor)) }); err != nil {
+		return err
+	}
+	if syncErr != nil {
+		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: syncErr}
+	}
+	return nil
+}
+
+func (f *osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,86 @@
+// Package vfs is the disk interface of a node, with an implementation on the
+// operating system and one in memory that loses unsynced data.
+package vfs
+
+import (
+	"errors"
+	"io"
+	"path/filepath"
+)
+
+// FS is a filesystem. A created, renamed or removed directory entry is durable
+// only after SyncDir of its directory. A missing path is fs.ErrNotExist and a
+// full disk is syscall.ENOSPC. All methods are safe for concurrent use.
+type FS interface {
+	// Create opens path for reading and writing, and creates or empties it.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(path string) (File, error)
+	// Remove deletes a file or a directory tree. A missing path is not an error.
+	Remove(path string) error
+	Rename(oldPath, newPath string) error
+	// MkdirAll creates a directory and its parents durably.
+	MkdirAll(path string) error
+	// List returns the sorted names of the entries of directory.
+	List(directory string) ([]string, error)
+	SyncDir(directory string) error
+	// Lock takes an exclusive lock on the file path, or fails at once.
+	Lock(path string) (io.Closer, error)
+	// Stamp returns the identity of the file path, which a copy does not share.
+	Stamp(path string) (Stamp, error)
+	// FreeBytes returns the space available in the filesystem of directory.
+	FreeBytes(directory string) (uint64, error)
+}
+
+// File is an open file. Its content and size are durable only after Sync.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync is fdatasync. After a failure the unsynced content is undefined, so
+	// the caller must not retry.
+	Sync() error
+	Truncate(size int64) error
+	Size() (int64, error)
+}
+
+// Stamp identifies a file. BirthNanos is 0 if the filesystem does not record it.
+type Stamp struct {
+	Inode      uint64
+	BirthNanos int64
+}
+
+// ReadFile returns the content of path.
+func ReadFile(fs FS, path string) (data []byte, err error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	data = make([]byte, size)
+	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), data)
+	return data, err
+}
+
+// WriteFileAtomic durably replaces path, so that a crash leaves the old or the new content.
+func WriteFileAtomic(fs FS, path string, data []byte) error {
+	temporaryPath := path + ".tmp"
+	file, err := fs.Create(temporaryPath)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err = fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return fs.SyncDir(filepath.Dir(path))
+}
