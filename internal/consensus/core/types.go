@@ -1,0 +1,61 @@
+package core
+
+import (
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// RaftIndex is the number of an entry in the Raft log, from 1.
+type RaftIndex uint64
+
+// Proposal is a command that waits to be committed. Exactly one of two things
+// happens to it: Fail is called, or it appears in an Entry.
+type Proposal interface {
+	// Command returns the same immutable bytes on every call.
+	Command() []byte
+	// Fail receives an *api.Error: a refusal only if the command can never
+	// commit, and otherwise api.CodeOutcomeUnknown. It must not block.
+	Fail(err error)
+}
+
+// Entry is a group of committed commands.
+type Entry struct {
+	// Index increases from one Entry to the next, with gaps.
+	Index RaftIndex
+	// Time is the realm clock as the leader read it. It may decrease.
+	Time    time.Time
+	RealmID string
+	// Commands are never modified, so they may be kept. The founding entry has none.
+	Commands [][]byte
+	// Proposals is nil or parallel to Commands, and non-nil where this node proposed.
+	Proposals []Proposal
+}
+
+// Status is a node's view of its realm. Members and Epochs are shared and must not be modified.
+type Status struct {
+	State  api.NodeState
+	Leader string
+	Term   uint64
+	// RealmID is empty until the node knows that its realm is founded.
+	RealmID string
+	// Confirmed is true once the node has applied an entry that it proposed in this boot.
+	Confirmed bool
+	// Damaged is true while the node is known to have lost data. It must not answer even stale reads.
+	Damaged bool
+	// Detail says why the node cannot serve clients; empty if it can.
+	Detail  string
+	Members []api.Member
+	// BootEpoch increases with every boot of this node; 0 until it is registered.
+	BootEpoch uint64
+	// Epochs has the highest known boot epoch of each member, by name.
+	Epochs       map[string]uint64
+	CommitIndex  RaftIndex
+	AppliedIndex RaftIndex
+	// SyncLatency is the recent duration of a WAL write.
+	SyncLatency time.Duration
+	// CommitLatency is the recent time from appending an entry on this node to having applied it.
+	CommitLatency time.Duration
+	// ElectionCount is the count of terms in which this process has seen a leader.
+	ElectionCount uint64
+}
