@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+// readRelease returns the module version that the Go toolchain recorded in the binary.
+func readRelease() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the release of this binary",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			platform := runtime.GOOS + "/" + runtime.GOARCH
+			result := map[string]string{"version": readRelease(), "go_version": runtime.Version(), "platform": platform}
+			return printResult(command, result, func(output io.Writer) {
+				fmt.Fprintln(output, "realmlog", readRelease(), runtime.Version(), platform)
+			})
+		},
+	}
+}
