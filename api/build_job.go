@@ -1,0 +1,97 @@
+package api
+
+import (
+	"fmt"
+	"time"
+)
+
+// Duration is a time.Duration that is written as text, such as "30m".
+type Duration time.Duration
+
+func (d Duration) String() string { return time.Duration(d).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err != nil {
+		return fmt.Errorf("duration %.80q must be a number with a unit, such as 90s, 30m or 24h", text)
+	}
+	*d = Duration(parsed)
+	return nil
+}
+
+// Job defines how to build the partitions that match a pattern.
+type Job struct {
+	Name string `json:"name" yaml:"name"`
+	// Partition is a path within a realm, with variables such as {day}.
+	Partition string `json:"partition" yaml:"partition"`
+	// Command is the argument vector. Nothing is substituted into it.
+	Command []string `json:"command" yaml:"command"`
+	// Inputs are ranges of paths, which may use the variables of Partition.
+	// Another realm's is written @REALM/PATH.
+	Inputs []string `json:"inputs,omitempty" yaml:"inputs,omitempty"`
+	// Realms are path.Match patterns of the realms that run the job. The
+	// default is the realm where it is applied.
+	Realms []string `json:"realms,omitempty" yaml:"realms,omitempty"`
+	// Timeout bounds one attempt; 0 is no bound.
+	Timeout Duration `json:"timeout,omitempty" yaml:"timeout,omitempty"`
+	// MaxAttempts is 3 if 0.
+	MaxAttempts int `json:"max_attempts,omitempty" yaml:"max_attempts,omitempty"`
+	// RetryBackoff is the delay before the second attempt, 1s if 0. It doubles with each further attempt.
+	RetryBackoff Duration `json:"retry_backoff,omitempty" yaml:"retry_backoff,omitempty"`
+	// Priority is added to the priority of a want. Higher runs first.
+	Priority int `json:"priority,omitempty" yaml:"priority,omitempty"`
+	// MaxConcurrency bounds the job's live runs in one realm; 0 is no bound.
+	MaxConcurrency int `json:"max_concurrency,omitempty" yaml:"max_concurrency,omitempty"`
+	// Labels must all be labels of the worker.
+	Labels []string `json:"labels,omitempty" yaml:"labels,omitempty"`
+	// Env is added to the environment of the process. It is stored in readable events.
+	Env      map[string]string `json:"env,omitempty" yaml:"env,omitempty"`
+	Schedule *Schedule         `json:"schedule,omitempty" yaml:"schedule,omitempty"`
+}
+
+// Schedule creates wants at the ticks of a cron expression.
+type Schedule struct {
+	// Cron has five fields, or six with leading seconds, or is a descriptor such as @hourly.
+	Cron string `json:"cron" yaml:"cron"`
+	// TimeZone is an IANA name; the default is UTC.
+	TimeZone string `json:"time_zone,omitempty" yaml:"time_zone,omitempty"`
+	// Partition is the path or range of paths to build. %Y, %m, %d, %H, %M, %S
+	// and %z are replaced from the tick's time plus Offset, in TimeZone.
+	Partition string   `json:"partition" yaml:"partition"`
+	Offset    Duration `json:"offset,omitempty" yaml:"offset,omitempty"`
+	// CatchUp is how many of the latest missed ticks fire after an outage, 100 if 0.
+	CatchUp int `json:"catch_up,omitempty" yaml:"catch_up,omitempty"`
+	// TTL is that of the wants.
+	TTL Duration `json:"ttl,omitempty" yaml:"ttl,omitempty"`
+}
+
+// JobInfo is a stored definition.
+type JobInfo struct {
+	Job
+	// Realm published the definition, as event Version of REALM/build/job/NAME.
+	Realm     string    `json:"realm"`
+	Version   Version   `json:"version"`
+	UpdatedAt time.Time `json:"updated_at"`
+}
+
+// JobList is one page of jobs. Next is empty on the last page, as in every list.
+type JobList struct {
+	Jobs []JobInfo `json:"jobs"`
+	Next string    `json:"next,omitempty"`
+}
+
+// ApplyJobsRequest has the definitions to store. An unchanged definition keeps its version.
+type ApplyJobsRequest struct {
+	Jobs []Job `json:"jobs"`
+	// DryRun validates without storing.
+	DryRun bool `json:"dry_run,omitempty"`
+}
+
+// JobRequest names a job: NAME, or REALM/NAME to read another realm's.
+type JobRequest struct {
+	Name string `json:"name"`
+}

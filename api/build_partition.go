@@ -1,0 +1,111 @@
+package api
+
+import "time"
+
+// PartitionState says whether a partition has a valid instance.
+type PartitionState string
+
+// Partition states.
+const (
+	// PartitionMissing has never been built, or its only runs were canceled.
+	PartitionMissing  PartitionState = "missing"
+	PartitionBuilding PartitionState = "building"
+	PartitionBuilt    PartitionState = "built"
+	PartitionFailed   PartitionState = "failed"
+	PartitionTainted  PartitionState = "tainted"
+)
+
+// Instance is a partition as one successful run built it.
+type Instance struct {
+	Partition string `json:"partition"`
+	RunID     string `json:"run_id"`
+}
+
+// Output describes the file that a run produced.
+type Output struct {
+	SizeBytes int64 `json:"size_bytes"`
+	// SHA256 is in hexadecimal.
+	SHA256 string `json:"sha256"`
+	// URI locates an output that is not stored as events.
+	URI string `json:"uri,omitempty"`
+}
+
+// OutputContent is the current output of a partition. Data is empty if the job
+// wrote no output or if URI is set.
+type OutputContent struct {
+	Instance
+	Output
+	Data []byte `json:"data_base64"`
+}
+
+// PartitionRequest names a partition.
+type PartitionRequest struct {
+	Partition string `json:"partition"`
+}
+
+// Partition is the state and lineage of a partition.
+type Partition struct {
+	Partition string         `json:"partition"`
+	State     PartitionState `json:"state"`
+	Job       string         `json:"job,omitempty"`
+	// RunID is the latest run.
+	RunID  string  `json:"run_id,omitempty"`
+	Output *Output `json:"output,omitempty"`
+	// Message says why the partition failed or is tainted.
+	Message   string    `json:"message,omitempty"`
+	UpdatedAt time.Time `json:"updated_at,omitzero"`
+	// Inputs are the instances that the current instance was built from.
+	Inputs []Instance `json:"inputs,omitempty"`
+	// Consumers are the current instances built from this one, in its own realm
+	// and the local realm. A list leaves them out.
+	Consumers []Instance `json:"consumers,omitempty"`
+}
+
+// PartitionList is one page of partitions, in name order.
+type PartitionList struct {
+	Partitions []Partition `json:"partitions"`
+	Next       string      `json:"next,omitempty"`
+}
+
+// TaintState is the progress of a taint.
+type TaintState string
+
+// Taint states.
+const (
+	// TaintPending has not been applied by the partitions' realm.
+	TaintPending TaintState = "pending"
+	TaintApplied TaintState = "applied"
+	// TaintPreview is the answer to a dry run.
+	TaintPreview TaintState = "preview"
+)
+
+// CreateTaintRequest invalidates the built instances of a partition or a range
+// within one realm, and everything built from them.
+type CreateTaintRequest struct {
+	ID        string `json:"id,omitempty"`
+	Partition string `json:"partition"`
+	Reason    string `json:"reason,omitempty"`
+	// NoRebuild leaves the tainted partitions unbuilt until a want names them.
+	NoRebuild bool `json:"no_rebuild,omitempty"`
+	DryRun    bool `json:"dry_run,omitempty"`
+}
+
+// Taint is an invalidation. One for local partitions is applied when CreateTaint returns.
+type Taint struct {
+	ID              string     `json:"id"`
+	Realm           string     `json:"realm"`
+	Partition       string     `json:"partition"`
+	Reason          string     `json:"reason,omitempty"`
+	State           TaintState `json:"state"`
+	PendingDelivery bool       `json:"pending_delivery,omitempty"`
+	// Partitions are those tainted in the realm of Partition, with the cascade.
+	// Other realms taint theirs when they mirror it. A list leaves them out.
+	Partitions []string  `json:"partitions"`
+	CreatedAt  time.Time `json:"created_at,omitzero"`
+}
+
+// TaintList is one page of taints, newest first within a realm.
+type TaintList struct {
+	Taints []Taint `json:"taints"`
+	Next   string  `json:"next,omitempty"`
+}

@@ -1,0 +1,107 @@
+package api
+
+import "time"
+
+// RunState is the progress of a run.
+type RunState string
+
+// Run states.
+const (
+	RunScheduled RunState = "scheduled"
+	RunRunning   RunState = "running"
+	RunSucceeded RunState = "succeeded"
+	RunFailed    RunState = "failed"
+	RunCanceled  RunState = "canceled"
+)
+
+// IsTerminal reports whether the state can no longer change.
+func (s RunState) IsTerminal() bool { return s != RunScheduled && s != RunRunning }
+
+// Run is one attempt to build a partition on one worker.
+type Run struct {
+	ID        string   `json:"id"`
+	Realm     string   `json:"realm"`
+	Partition string   `json:"partition"`
+	State     RunState `json:"state"`
+	WantIDs   []string `json:"want_ids"`
+	// Job, JobRealm and JobVersion identify the definition that the run uses.
+	Job        string     `json:"job"`
+	JobRealm   string     `json:"job_realm"`
+	JobVersion Version    `json:"job_version"`
+	Command    []string   `json:"command"`
+	Worker     string     `json:"worker"`
+	Attempt    int        `json:"attempt"`
+	Inputs     []Instance `json:"inputs,omitempty"`
+	Output     *Output    `json:"output,omitempty"`
+	// Reason classifies a failure or cancel, such as "exit_status", "timeout",
+	// "lease_expired" or "missing_inputs".
+	Reason          string    `json:"reason,omitempty"`
+	Message         string    `json:"message,omitempty"`
+	ScheduledAt     time.Time `json:"scheduled_at"`
+	StartedAt       time.Time `json:"started_at,omitzero"`
+	LastHeartbeatAt time.Time `json:"last_heartbeat_at,omitzero"`
+	EndedAt         time.Time `json:"ended_at,omitzero"`
+}
+
+// RunList is one page of runs, newest first within a realm.
+type RunList struct {
+	Runs []Run  `json:"runs"`
+	Next string `json:"next,omitempty"`
+}
+
+// RunLogsRequest selects the captured standard output and error of a run.
+type RunLogsRequest struct {
+	ID string `json:"id"`
+	// From is the Next of the previous answer.
+	From Version `json:"from,omitempty"`
+	// Wait blocks until there is more text or the run has ended.
+	Wait bool `json:"wait,omitempty"`
+}
+
+// RunLogs is captured output. Past MaxRunLogBytes, the middle is omitted.
+type RunLogs struct {
+	Data []byte  `json:"data_base64"`
+	Next Version `json:"next"`
+	// End is true if the run has ended and Data reaches the end of its log.
+	End bool `json:"end"`
+}
+
+// WorkerState says whether a worker is given runs.
+type WorkerState string
+
+// Worker states.
+const (
+	WorkerReady    WorkerState = "ready"
+	WorkerDraining WorkerState = "draining"
+	// WorkerDrained is draining and has no live run.
+	WorkerDrained WorkerState = "drained"
+	// WorkerLost did not start or renew a run in time. An idle worker sends
+	// nothing, so its loss is noticed only when it is given a run.
+	WorkerLost    WorkerState = "lost"
+	WorkerStopped WorkerState = "stopped"
+)
+
+// Worker is a process that executes runs.
+type Worker struct {
+	Name         string      `json:"name"`
+	Realm        string      `json:"realm"`
+	State        WorkerState `json:"state"`
+	Slots        int         `json:"slots"`
+	Labels       []string    `json:"labels,omitempty"`
+	RegisteredAt time.Time   `json:"registered_at"`
+	// LiveRunCount is nil for a worker of another realm.
+	LiveRunCount *int `json:"live_run_count,omitempty"`
+}
+
+// WorkerList is one page of workers, in name order.
+type WorkerList struct {
+	Workers []Worker `json:"workers"`
+	Next    string   `json:"next,omitempty"`
+}
+
+// DrainWorkerRequest drains a worker. The setting survives the worker's restarts.
+type DrainWorkerRequest struct {
+	Name string `json:"name"`
+	// Resume ends the drain.
+	Resume bool `json:"resume,omitempty"`
+}
