@@ -1,0 +1,52 @@
+// Package machine is the replicated state machine of a realm: its own log, the
+// watermarks of its mirrors and the merged order. It starts no goroutine and
+// reads no clock.
+package machine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/event"
+)
+
+// Origin is the replicated state of the mirror of another realm.
+type Origin struct {
+	Realm string
+	// Watermark ends the readable prefix of the mirror.
+	Watermark event.Mark
+	// Fork describes the conflicting history that stopped the mirror, if any.
+	Fork string
+	// Generation rises with each fence and each resolved fork. A report of
+	// mirrored bytes is valid only in the generation in which it was made.
+	Generation uint64
+	// Fences lists the restores of Realm from this mirror, oldest first.
+	Fences []Fence
+}
+
+// Fence ends an incarnation of an origin at a committed watermark. The only
+// event that may follow Parent is the RealmRestored event of Incarnation, which
+// each node writes to its mirror by itself.
+type Fence struct {
+	Incarnation
+	// Time is the commit time of the RealmRestored event.
+	Time time.Time
+}
+
+// IsFenced reports whether a source with the given lineage belongs to an
+// incarnation that a fence has ended. Its bytes are refused, and its conflict
+// with the mirror is not a fork.
+func (o Origin) IsFenced(source Lineage) bool {
+	return len(source) > 0 && slices.ContainsFunc(o.Fences, func(fence Fence) bool {
+		return fence.ParentID == source[len(source)-1].ID
+	})
+}
+
+// Watermark advances the readable prefix of a mirror. It is applied only if
+// Previous is the committed watermark, Generation is current and the origin has
+// not forked.
+type Watermark struct {
+	Origin         string
+	Generation     uint64
+	Previous, Mark event.Mark
+}

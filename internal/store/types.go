@@ -1,0 +1,22 @@
+// Package store runs the state machine of a realm on one node: it proposes
+// appends, serves reads, and keeps the node's logs whole.
+package store
+
+import (
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+// TransferChannel serves each log of a node to its peers with transfer.Serve,
+// under the name of the log's origin realm. A mirror is served beyond its watermark.
+const TransferChannel transport.Channel = "store.transfer"
+
+// The types of package machine that appear in the methods of Store.
+type (
+	// Origin is the replicated state of the mirror of another realm.
+	Origin = machine.Origin
+	// Watermark advances the readable prefix of a mirror.
+	Watermark = machine.Watermark
+	// Lineage lists the incarnations of a log, oldest first.
+	Lineage = machine.Lineage
+)
