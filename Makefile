@@ -1,0 +1,15 @@
+GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+.PHONY: build
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/realmlog ./cmd/realmlog
+
+# TEST_FLAGS=-race enables the race detector, which needs a C compiler.
+.PHONY: test
+test:
+	go test -timeout 60m $(TEST_FLAGS) ./...
+
+.PHONY: lint
+lint:
+	go vet ./...
+	$(GOLANGCI_LINT) run ./...

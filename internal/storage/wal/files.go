@@ -1,0 +1,127 @@
+package wal
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path/filepath"
+)
+
+const (
+	fileSuffix = ".wal"
+	// freeSuffix marks a file that is not part of the log.
+	freeSuffix     = ".free"
+	maxFreeFiles   = 8
+	zeroChunkBytes = 256 << 10
+)
+
+func (l *Log) formatPath(number uint64, suffix string) string {
+	return filepath.Join(l.directory, fmt.Sprintf("%016x%s", number, suffix))
+}
+
+// NeedsPrepare reports whether Write will soon need a file that Prepare has not created yet.
+func (l *Log) NeedsPrepare() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.next == nil && l.halfFull
+}
+
+func (l *Log) openFiles() (current, next *openFile) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.current, l.next
+}
+
+// Prepare creates the next file unless it exists, which keeps that work out of
+// Write. It may run concurrently with Write and Release, and be repeated after a failure.
+func (l *Log) Prepare() error {
+	if _, next := l.openFiles(); next != nil {
+		return nil
+	}
+	l.directoryMutex.Lock()
+	defer l.directoryMutex.Unlock()
+	current, next := l.openFiles()
+	if next != nil {
+		return nil
+	}
+	next, err := l.createFile(current.number+1, min(2*current.size, l.options.MaxFileBytes))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.next = next
+	return err
+}
+
+// createFile gives a file its name only once its header and size are durable.
+func (l *Log) createFile(number uint64, size int64) (_ *openFile, err error) {
+	path, open := l.formatPath(number, freeSuffix), l.fs.Create
+	if len(l.freePaths) > 0 {
+		path, open, l.freePaths = l.freePaths[0], l.fs.Open, l.freePaths[1:]
+	}
+	file := &openFile{number: number, size: size}
+	if file.File, err = open(path); err != nil {
+		return nil, err
+	}
+	if err = file.initialize(); err == nil {
+		err = l.fs.Rename(path, l.formatPath(number, fileSuffix))
+	}
+	if err == nil {
+		err = l.fs.SyncDir(l.directory)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close(), l.fs.Remove(path))
+	}
+	return file, nil
+}
+
+func (f *openFile) initialize() error {
+	offset, err := f.Size()
+	if err != nil {
+		return err
+	}
+	for zeroes := make([]byte, zeroChunkBytes); offset < f.size; offset += zeroChunkBytes {
+		if _, err := f.WriteAt(zeroes[:min(zeroChunkBytes, f.size-offset)], offset); err != nil {
+			return err
+		}
+	}
+	rand.Read(f.salt[:])
+	if _, err := f.WriteAt(encodeFileHeader(f.salt, f.number, f.size), 0); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// Release drops the whole files that hold only records below before. It may run
+// concurrently with Write and Prepare.
+func (l *Log) Release(before Sequence) error {
+	for {
+		if released, err := l.releaseOldestFile(before); !released || err != nil {
+			return err
+		}
+	}
+}
+
+// releaseOldestFile syncs the directory after each file, so that a crash leaves no gap.
+func (l *Log) releaseOldestFile(before Sequence) (released bool, err error) {
+	l.directoryMutex.Lock()
+	defer l.directoryMutex.Unlock()
+	l.mutex.Lock()
+	completed, lastSequence := l.completed, l.lastSequence
+	l.mutex.Unlock()
+	// The last record is kept, because Open derives the next sequence from it.
+	if len(completed) == 0 || completed[0].end > min(before, lastSequence) {
+		return false, nil
+	}
+	path, freePath := l.formatPath(completed[0].number, fileSuffix), l.formatPath(completed[0].number, freeSuffix)
+	if completed[0].size != l.options.MaxFileBytes || len(l.freePaths) == maxFreeFiles {
+		err = l.fs.Remove(path)
+	} else if err = l.fs.Rename(path, freePath); err == nil {
+		l.freePaths = append(l.freePaths, freePath)
+	}
+	if err != nil {
+		return false, err
+	}
+	l.mutex.Lock()
+	l.completed = l.completed[1:]
+	l.mutex.Unlock()
+	return true, l.fs.SyncDir(l.directory)
+}

@@ -1,0 +1,161 @@
+// Package wal is a write-ahead log of opaque records in pre-zeroed, recycled files.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"syscall"
+
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// Sequence numbers the records of a Log, from 1.
+type Sequence uint64
+
+// Options configures a Log. A zero field selects its default.
+type Options struct {
+	// MinFileBytes is the size of the first file. Each next file is twice as
+	// large, up to MaxFileBytes, so an idle node allocates little.
+	MinFileBytes, MaxFileBytes int64
+}
+
+const (
+	defaultMinFileBytes = 256 << 10
+	defaultMaxFileBytes = 8 << 20
+	maxRecordBytes      = 1 << 30
+	maxRetainedBuffer   = 4 << 20
+)
+
+// Log is a write-ahead log.
+//
+// Each record is synced before the next is written, so only the last record can
+// be torn. An invalid record that is followed by a valid one is therefore damage
+// to synced data. Damage to the last record alone looks like a torn write, and
+// only the node's peers can detect it.
+//
+// Files are allocated and zeroed ahead of time, so that fdatasync has no
+// metadata to write.
+type Log struct {
+	fs        vfs.FS
+	directory string
+	options   Options
+
+	// Only Write and Close use these fields.
+	offset  int64
+	buffer  []byte
+	failure error
+
+	// directoryMutex serializes changes to the directory. It is taken before mutex.
+	directoryMutex sync.Mutex
+	freePaths      []string
+
+	// mutex is never held during I/O.
+	mutex sync.Mutex
+	// completed holds the files before current, oldest first.
+	completed []completedFile
+	// next is nil until Prepare has run.
+	current, next *openFile
+	halfFull      bool
+	lastSequence  Sequence
+}
+
+type completedFile struct {
+	number uint64
+	size   int64
+	// end is the sequence after the file's last record.
+	end Sequence
+}
+
+type openFile struct {
+	vfs.File
+	number uint64
+	size   int64
+	salt   salt
+}
+
+// Open opens or creates the log in directory and passes each record to visit,
+// which may keep the slice. Every visited record is durable when Open returns.
+// Damage to synced records is codec.ErrCorrupt.
+func Open(fs vfs.FS, directory string, options Options, visit func(Sequence, []byte) error) (*Log, error) {
+	options.MaxFileBytes = max(cmp.Or(options.MaxFileBytes, defaultMaxFileBytes), 2*firstRecordOffset)
+	options.MinFileBytes = min(max(cmp.Or(options.MinFileBytes, defaultMinFileBytes), 2*firstRecordOffset), options.MaxFileBytes)
+	log := &Log{fs: fs, directory: directory, options: options, offset: firstRecordOffset}
+	if err := log.recoverFiles(visit); err != nil {
+		return nil, errors.Join(fmt.Errorf("open WAL %s: %w", directory, err), log.Close())
+	}
+	return log, nil
+}
+
+// Write appends record and syncs it. After syscall.ENOSPC from a write the call
+// may be repeated; any other failure, and every failed sync, is permanent.
+// Write must not run concurrently with itself or Close.
+func (l *Log) Write(record []byte) (Sequence, error) {
+	if l.failure != nil {
+		return 0, l.failure
+	}
+	if len(record) > maxRecordBytes {
+		return 0, fmt.Errorf("WAL record has %d bytes; the limit is %d", len(record), maxRecordBytes)
+	}
+	if err := l.writeRecord(record); err != nil {
+		if !errors.Is(err, syscall.ENOSPC) {
+			l.failure = err
+		}
+		return 0, err
+	}
+	if err := l.current.Sync(); err != nil {
+		// The text alone is kept, so that ENOSPC from a sync does not look retryable.
+		if errors.Is(err, syscall.ENOSPC) {
+			err = errors.New(err.Error())
+		}
+		l.failure = err
+		return 0, err
+	}
+	l.offset += int64(len(l.buffer))
+	if cap(l.buffer) > maxRetainedBuffer {
+		l.buffer = nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.halfFull = l.offset > l.current.size/2
+	l.lastSequence++
+	return l.lastSequence, nil
+}
+
+func (l *Log) writeRecord(record []byte) error {
+	// A record that is larger than a whole file extends an empty one.
+	if l.offset > firstRecordOffset && l.offset+recordHeaderBytes+int64(len(record)) > l.current.size {
+		if err := l.switchFile(); err != nil {
+			return err
+		}
+	}
+	l.buffer = encodeRecord(l.buffer, l.current.salt, l.lastSequence+1, record)
+	_, err := l.current.WriteAt(l.buffer, l.offset)
+	return err
+}
+
+func (l *Log) switchFile() error {
+	if err := l.Prepare(); err != nil {
+		return err
+	}
+	previous := l.current
+	l.mutex.Lock()
+	l.completed = append(l.completed, completedFile{number: previous.number, size: previous.size, end: l.lastSequence + 1})
+	l.current, l.next, l.halfFull = l.next, nil, false
+	l.mutex.Unlock()
+	l.offset = firstRecordOffset
+	return previous.Close()
+}
+
+// Close closes the files. It must not run concurrently with any other method.
+func (l *Log) Close() (err error) {
+	for _, file := range []*openFile{l.current, l.next} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	l.failure = fs.ErrClosed
+	return err
+}
