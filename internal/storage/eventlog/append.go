@@ -1,0 +1,195 @@
+package eventlog
+
+import (
+	"errors"
+	"fmt"
+	"hash"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// transaction builds the next state of a log. Nothing is visible, and nothing
+// is written, until all of its input has been accepted.
+type transaction struct {
+	next   state
+	hasher hash.Hash
+	// hashedBytes is the length of the prefix of next.tail.rows that hasher has consumed.
+	hashedBytes int
+	// encoded has the new sealed blocks, and extents their offsets within it.
+	encoded []byte
+	extents []extent
+	// lastSealed is cached on commit, because live readers are still reading it.
+	lastSealed *Block
+}
+
+var transactions pool[transaction]
+
+// Append copies events to the end of the log, atomically for readers and
+// without an fsync. Positions must continue from End. After an error, such as
+// a full disk, the log is unchanged and the call can be repeated.
+func (l *Log) Append(events []api.Event) error {
+	if len(events) == 0 {
+		return nil
+	}
+	return l.runTransaction(func(t *transaction) error {
+		var view row
+		for index := range events {
+			if actual, expected := events[index].Position, t.next.tail.Last()+1; actual != expected {
+				return fmt.Errorf("%w: event has position %d, expected %d", ErrOutOfRange, actual, expected)
+			}
+			if err := view.setEvent(&events[index]); err != nil {
+				return err
+			}
+			t.appendRow(&view)
+		}
+		t.updateEnd()
+		return nil
+	})
+}
+
+// AppendBlock appends one block or fragment from Export, with the guarantees of
+// Append. A sealed block must follow the last sealed block; it replaces the tail
+// and is stored verbatim. A fragment must follow End.
+//
+// The checksum and the link to the preceding hash are always checked. A sealed
+// block is decompressed only with verifyChain, which checks that its events
+// produce its end hash and begin with the tail.
+func (l *Log) AppendBlock(raw []byte, verifyChain bool) error {
+	header, err := parseSingleHeader(raw)
+	if err != nil {
+		return err
+	}
+	return l.runTransaction(func(t *transaction) error {
+		if header.IsSealed {
+			return t.appendSealed(raw, header, verifyChain)
+		}
+		return t.appendFragment(header)
+	})
+}
+
+func (l *Log) runTransaction(build func(*transaction) error) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if err := l.checkWritable(); err != nil {
+		return err
+	}
+	t := transactions.get()
+	defer func() {
+		*t = transaction{encoded: t.encoded[:0], extents: t.extents[:0]}
+		transactions.put(t)
+	}()
+	t.next, t.hasher, l.hasher = *l.state.Load(), l.hasher, nil
+	t.hashedBytes = len(t.next.tail.rows)
+	if err := build(t); err != nil {
+		return err
+	}
+	if err := l.writeBlocks(t); err != nil {
+		return err
+	}
+	if t.lastSealed != nil {
+		l.cache.putBlock(t.next.generation, t.lastSealed)
+	}
+	l.hasher = t.hasher
+	l.publishState(new(t.next))
+	return nil
+}
+
+func (t *transaction) updateEnd() {
+	tail := &t.next.tail
+	if t.hasher == nil {
+		t.hasher = tail.newHasher()
+	} else {
+		t.hasher.Write(tail.rows[t.hashedBytes:])
+	}
+	t.hashedBytes, t.next.end = len(tail.rows), tail.sumMark(t.hasher)
+}
+
+func (t *transaction) appendRow(view *row) {
+	tail := &t.next.tail
+	if tail.appendRow(view); !tail.isFullAt(tail.Len()) {
+		return
+	}
+	t.updateEnd()
+	sealed, start := *tail, len(t.encoded)
+	header := Header{Previous: tail.previous, End: t.next.end, IsSealed: true}
+	t.encoded, t.lastSealed = encodeBlock(t.encoded, &sealed, header), &sealed
+	t.finishBlock(header, start)
+	// The next block is probably of similar size.
+	tail.rows = make([]byte, 0, min(len(sealed.rows), blockRowBytes)*33/32)
+	tail.rowEnds = make([]uint32, 0, sealed.Len())
+}
+
+// finishBlock records the block at t.encoded[start:] and starts an empty tail.
+func (t *transaction) finishBlock(header Header, start int) {
+	t.extents = append(t.extents, extent{header.Range(), int64(start), int64(len(t.encoded) - start)})
+	t.next.tail, t.next.end, t.hasher = Block{previous: header.End, columns: AllColumns}, header.End, nil
+}
+
+func (t *transaction) appendSealed(raw []byte, header Header, verifyChain bool) error {
+	if err := checkChain(header.Previous, t.next.tail.previous); err != nil {
+		return err
+	}
+	if header.End.Position <= t.next.end.Position {
+		return fmt.Errorf("%w: block %v ends within the tail, which ends at %d", ErrChainMismatch, header.Range(), t.next.end.Position)
+	}
+	if verifyChain {
+		if err := header.verifySealed(t.next.end); err != nil {
+			return err
+		}
+	}
+	t.encoded = append(t.encoded, raw...)
+	t.finishBlock(header, 0)
+	return nil
+}
+
+func (t *transaction) appendFragment(header Header) error {
+	if err := checkChain(header.Previous, t.next.end); err != nil {
+		return err
+	}
+	fragment := scratchBlocks.get()
+	defer scratchBlocks.put(fragment)
+	if err := header.decodeInto(fragment, AllColumns); err != nil {
+		return err
+	}
+	var view row
+	for index := range fragment.Len() {
+		fragment.readRow(index, &view)
+		t.appendRow(&view)
+	}
+	t.updateEnd()
+	return checkChain(header.End, t.next.end)
+}
+
+// writeBlocks writes the sealed blocks of t to the active segment in one call.
+func (l *Log) writeBlocks(t *transaction) error {
+	if len(t.extents) == 0 {
+		return nil
+	}
+	next := &t.next
+	fullSegment, fullIndex := Range{next.activeStart(), t.extents[0].First - 1}, next.activeIndex
+	startsSegment := next.activeBytes >= l.segmentBytes
+	if startsSegment {
+		next.segmentStarts, next.activeIndex, next.activeBytes = append(next.segmentStarts, t.extents[0].First), nil, 0
+	}
+	for _, block := range t.extents {
+		toggleOffsetMask(t.encoded[block.offset:], next.activeBytes+block.offset)
+		block.offset += next.activeBytes
+		next.activeIndex = append(next.activeIndex, block)
+	}
+	path := l.formatSegmentPath(next.activeStart())
+	err := l.useFile(path, func(file vfs.File) error {
+		_, err := file.WriteAt(t.encoded, next.activeBytes)
+		if err != nil {
+			// Open must not find a block of a refused append.
+			return errors.Join(err, l.recordFailure(file.Truncate(next.activeBytes)))
+		}
+		return nil
+	})
+	next.activeBytes += int64(len(t.encoded))
+	if startsSegment && err == nil {
+		l.saveIndex(fullSegment, fullIndex)
+		l.cache.putIndex(next.generation, fullSegment.First, fullIndex)
+	}
+	return err
+}

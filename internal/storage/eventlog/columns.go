@@ -1,0 +1,188 @@
+package eventlog
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/kolvana/realmlog/internal/codec"
+)
+
+// columnSet has the fields of the events of one block, by column.
+type columnSet struct {
+	flags                               [blockEvents]byte
+	micros, versions                    [blockEvents]int64
+	streams, types, ids, metadata, data [blockEvents][]byte
+	// A run is a stream name with consecutive versions. The name and the first
+	// version are stored once, and later events refer to the run by its index.
+	runNames    [blockEvents][]byte
+	runVersions [blockEvents]int64
+}
+
+// releaseReferences keeps a pooled columnSet from retaining blocks.
+func (c *columnSet) releaseReferences(count int) {
+	for _, column := range []*[blockEvents][]byte{&c.streams, &c.types, &c.ids, &c.metadata, &c.data, &c.runNames} {
+		clear(column[:count])
+	}
+}
+
+type sectionEncoder struct {
+	columnSet
+	compressor
+	text       textEncoder
+	runIndexes map[string]int
+	plain      []byte
+}
+
+var sectionEncoders pool[sectionEncoder]
+
+// encodeSections appends the header, ID and payload sections of the events of block from startIndex.
+func encodeSections(buffer []byte, block *Block, startIndex int) []byte {
+	e, count := sectionEncoders.get(), block.Len()-startIndex
+	defer sectionEncoders.put(e)
+	defer e.releaseReferences(count)
+	var view row
+	for index := range count {
+		block.readRow(startIndex+index, &view)
+		e.flags[index], e.micros[index], e.versions[index] = view.flags, view.micros, view.version
+		e.streams[index], e.types[index], e.ids[index] = view.stream, view.eventType, view.id
+		e.metadata[index], e.data[index] = view.metadata, view.data
+	}
+	e.plain = e.appendHeaders(e.plain[:0], count)
+	buffer = e.appendSection(buffer, e.plain)
+	e.plain = e.text.appendColumn(e.plain[:0], e.ids[:count])
+	buffer = e.appendSection(buffer, e.plain)
+	e.plain = e.text.appendColumn(e.text.appendColumn(e.plain[:0], e.metadata[:count]), e.data[:count])
+	return e.appendSection(buffer, e.plain)
+}
+
+func (e *sectionEncoder) appendHeaders(buffer []byte, count int) []byte {
+	buffer = append(buffer, e.flags[:count]...)
+	var previous int64
+	for _, micros := range e.micros[:count] {
+		buffer, previous = binary.AppendUvarint(buffer, uint64(micros-previous)), micros
+	}
+	return e.text.appendColumn(e.appendStreams(buffer, count), e.types[:count])
+}
+
+func (e *sectionEncoder) appendStreams(buffer []byte, count int) []byte {
+	if e.runIndexes == nil {
+		e.runIndexes = map[string]int{}
+	}
+	defer clear(e.runIndexes)
+	var firstVersions [blockEvents]int64
+	runCount := 0
+	for index, stream := range e.streams[:count] {
+		runIndex, found := e.runIndexes[viewString(stream)]
+		if found && e.runVersions[runIndex]+1 == e.versions[index] {
+			buffer = binary.AppendUvarint(buffer, uint64(runIndex+1))
+		} else {
+			buffer, runIndex = append(buffer, 0), runCount
+			e.runIndexes[viewString(stream)], e.runNames[runIndex], firstVersions[runIndex] = runIndex, stream, e.versions[index]
+			runCount++
+		}
+		e.runVersions[runIndex] = e.versions[index]
+	}
+	for _, version := range firstVersions[:runCount] {
+		buffer = binary.AppendUvarint(buffer, uint64(version))
+	}
+	return e.text.appendColumn(buffer, e.runNames[:runCount])
+}
+
+type sectionDecoder struct {
+	columnSet
+	compressor
+	text textDecoder
+}
+
+var sectionDecoders pool[sectionDecoder]
+
+// decodeSections replaces the rows of block by block.columns of the count events in data.
+func decodeSections(block *Block, data []byte, count int) error {
+	d := sectionDecoders.get()
+	defer sectionDecoders.put(d)
+	defer d.releaseReferences(count)
+	d.text.reset()
+	reader := codec.NewReader(data)
+	for _, column := range []Columns{Headers, IDs, Payloads} {
+		if input := readSection(reader); block.columns&column != 0 {
+			if err := d.decodeSection(input, column, count); err != nil {
+				return err
+			}
+		}
+	}
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	return d.assembleRows(block, count)
+}
+
+func (d *sectionDecoder) decodeSection(input section, column Columns, count int) error {
+	plain, err := d.decompress(input)
+	if err != nil {
+		return err
+	}
+	reader := codec.NewReader(plain)
+	switch column {
+	case Headers:
+		copy(d.flags[:], reader.Raw(count))
+		var micros int64
+		for index := range count {
+			micros += int64(reader.Uvarint())
+			d.micros[index] = micros
+		}
+		d.readStreams(reader, count)
+		d.text.readColumn(reader, d.types[:count])
+	case IDs:
+		d.text.readColumn(reader, d.ids[:count])
+	default:
+		d.text.readColumn(reader, d.metadata[:count])
+		d.text.readColumn(reader, d.data[:count])
+	}
+	return reader.Finish()
+}
+
+func (d *sectionDecoder) readStreams(reader *codec.Reader, count int) {
+	var runIndexes [blockEvents]uint16
+	var runCount uint16
+	for index := range count {
+		switch reference := reader.Uvarint(); {
+		case reference == 0:
+			runIndexes[index] = runCount
+			runCount++
+		case reference <= uint64(runCount):
+			runIndexes[index] = uint16(reference - 1)
+		default:
+			reader.Fail()
+		}
+	}
+	for runIndex := range runCount {
+		d.runVersions[runIndex] = int64(reader.Uvarint())
+	}
+	d.text.readColumn(reader, d.runNames[:runCount])
+	for index, runIndex := range runIndexes[:count] {
+		d.streams[index], d.versions[index] = d.runNames[runIndex], d.runVersions[runIndex]
+		d.runVersions[runIndex]++
+	}
+}
+
+func (d *sectionDecoder) assembleRows(block *Block, count int) error {
+	totalBytes := count * rowHeaderBytes
+	for index := range count {
+		totalBytes += len(d.streams[index]) + len(d.types[index]) + len(d.ids[index]) + len(d.metadata[index]) + len(d.data[index])
+	}
+	if totalBytes > maxBlockRowBytes {
+		return codec.ErrMalformed
+	}
+	block.rows, block.rowEnds = slices.Grow(block.rows[:0], totalBytes), slices.Grow(block.rowEnds[:0], count)
+	var view row
+	for index := range count {
+		view.flags, view.micros, view.version = d.flags[index], d.micros[index], d.versions[index]
+		view.stream, view.eventType, view.id = d.streams[index], d.types[index], d.ids[index]
+		view.metadata, view.data = d.metadata[index], d.data[index]
+		if !view.isWithinLimits() {
+			return codec.ErrMalformed
+		}
+		block.appendRow(&view)
+	}
+	return nil
+}

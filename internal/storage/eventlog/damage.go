@@ -1,0 +1,137 @@
+package eventlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// rangeSet is a set of positions that is safe for concurrent use.
+type rangeSet struct {
+	mutex sync.Mutex
+	// ranges are sorted, and neither overlap nor touch.
+	ranges []Range
+}
+
+func (s *rangeSet) add(ranges ...Range) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	all := slices.Concat(s.ranges, ranges)
+	slices.SortFunc(all, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
+	s.ranges = nil
+	for _, next := range all {
+		if last := len(s.ranges) - 1; last >= 0 && next.First <= s.ranges[last].Last+1 {
+			s.ranges[last].Last = max(s.ranges[last].Last, next.Last)
+		} else {
+			s.ranges = append(s.ranges, next)
+		}
+	}
+}
+
+func (s *rangeSet) remove(removed Range) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var kept []Range
+	for _, existing := range s.ranges {
+		if existing.First < removed.First {
+			kept = append(kept, Range{existing.First, min(existing.Last, removed.First-1)})
+		}
+		if existing.Last > removed.Last {
+			kept = append(kept, Range{max(existing.First, removed.Last+1), existing.Last})
+		}
+	}
+	s.ranges = kept
+}
+
+func (s *rangeSet) listRanges() []Range {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.ranges)
+}
+
+func (s *rangeSet) findOverlap(target Range) (Range, bool) {
+	ranges := s.listRanges()
+	if index := slices.IndexFunc(ranges, target.overlaps); index >= 0 {
+		return ranges[index], true
+	}
+	return Range{}, false
+}
+
+// Damaged returns the sorted ranges of whole blocks that Open, a read or Scrub
+// found unreadable and that have not been repaired.
+func (l *Log) Damaged() []Range { return l.damage.listRanges() }
+
+// recordDamage remembers positions as damaged if err is codec.ErrCorrupt, and returns err with context.
+func (l *Log) recordDamage(positions Range, err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, codec.ErrCorrupt) {
+		l.damage.add(positions)
+	}
+	return fmt.Errorf("event log %s, positions %v: %w", l.directory, positions, err)
+}
+
+// Scrub verifies the checksums of about maxBytes of stored blocks, starting with
+// the one that holds position from (0 means 1). It returns the position for the
+// next call, or 0 at the end of the log, where it also rewrites a damaged tail
+// file. Damage is not an error: it is reported by Damaged.
+func (l *Log) Scrub(from api.Position, maxBytes int) (next api.Position, err error) {
+	for next = max(1, from); next <= l.SealedEnd(); {
+		var byteCount int
+		if next, byteCount, err = l.scrubAdjacent(next, maxBytes); err != nil {
+			return from, err
+		}
+		if maxBytes -= byteCount; maxBytes <= 0 && next <= l.SealedEnd() {
+			return next, nil
+		}
+	}
+	return 0, l.scrubTailFile()
+}
+
+func (l *Log) scrubAdjacent(from api.Position, maxBytes int) (next api.Position, byteCount int, err error) {
+	const maxReadBytes = 256 << 10
+	l.layoutMutex.RLock()
+	defer l.layoutMutex.RUnlock()
+	current := l.state.Load()
+	if from > current.sealedEnd() {
+		return from, 0, nil
+	}
+	extents, err := l.locateBlocks(current, from)
+	if next = from; err == nil {
+		buffer := readBuffers.get()
+		defer readBuffers.put(buffer)
+		var last Header
+		*buffer, last, err = l.readExtents(current, (*buffer)[:0], extents.selectAdjacent(current.sealedEnd(), min(maxBytes, maxReadBytes)))
+		next, byteCount = max(from, last.End.Position+1), max(len(*buffer), int(extents[0].length))
+	}
+	if !errors.Is(err, codec.ErrCorrupt) {
+		return next, byteCount, err
+	}
+	if damaged, found := l.damage.findOverlap(Range{next, next}); found {
+		next = damaged.Last + 1
+	}
+	return next, byteCount, nil
+}
+
+// scrubTailFile rewrites the tail file from memory if it has lost synced records.
+func (l *Log) scrubTailFile() error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	data, err := vfs.ReadFile(l.fs, l.formatTailPath())
+	if err != nil && !isDataLoss(err) {
+		return err
+	}
+	_, validBytes, err := decodeTailFile(data)
+	if err != nil || int64(validBytes) >= l.synced.tailBytes {
+		return err
+	}
+	l.synced.tailBytes, l.synced.isUncertain = 0, true
+	return l.syncCurrentState()
+}

@@ -1,0 +1,106 @@
+// Package eventlogtest generates events and checks logs in tests.
+package eventlogtest
+
+import (
+	"math/rand/v2"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/workload"
+)
+
+// Directory is where OpenLog stores its log.
+const Directory = "log"
+
+// GenerateSensorEvents returns count events from position 1: 50,000 streams with
+// Zipf skew, and Poisson arrivals at 750 events per second.
+func GenerateSensorEvents(seed uint64, count int) []api.Event {
+	random := rand.New(rand.NewPCG(seed, 0))
+	selector, versions := workload.NewSensorSelector(random, 50_000), map[int]api.Version{}
+	now := time.Date(2027, 1, 8, 9, 0, 0, 0, time.UTC)
+	events := make([]api.Event, count)
+	for index := range events {
+		sensor := int(selector.Uint64())
+		now = now.Add(time.Duration(random.ExpFloat64() * float64(time.Second) / 750)).Truncate(eventlog.TimePrecision)
+		events[index] = api.Event{
+			NewEvent: workload.NewSensorEvent(random, sensor, now), Stream: "site-01/" + workload.FormatSensorName(sensor),
+			Version: versions[sensor], Position: api.Position(index + 1), Time: now, EndsAppend: true,
+		}
+		versions[sensor]++
+	}
+	return events
+}
+
+// GenerateBinaryEvents is GenerateSensorEvents with incompressible data of dataBytes each.
+func GenerateBinaryEvents(seed uint64, count, dataBytes int) []api.Event {
+	events, random := GenerateSensorEvents(seed, count), rand.NewChaCha8([32]byte{byte(seed)})
+	for index := range events {
+		events[index].Data, events[index].Binary = make([]byte, dataBytes), true
+		_, _ = random.Read(events[index].Data)
+	}
+	return events
+}
+
+// OpenLog opens a log with small segments and no cache, and appends events in batches.
+func OpenLog(t require.TestingT, fs vfs.FS, events ...api.Event) *eventlog.Log {
+	log, err := eventlog.Open(fs, Directory, eventlog.Options{SegmentBytes: 40 << 10, Cache: eventlog.NewCache(0)})
+	require.NoError(t, err)
+	for batch := range slices.Chunk(events, 100) {
+		require.NoError(t, log.Append(batch))
+	}
+	return log
+}
+
+// RequireEvents asserts that log has exactly the expected events.
+func RequireEvents(t require.TestingT, log *eventlog.Log, expected []api.Event) {
+	require.EqualValues(t, len(expected), log.End())
+	for position := api.Position(1); position <= log.End(); {
+		block, err := log.ReadBlock(position, eventlog.AllColumns)
+		require.NoError(t, err)
+		require.Equal(t, position, block.First())
+		for index := range block.Len() {
+			if actual := block.Event(index); !reflect.DeepEqual(&expected[position-1], &actual) {
+				require.Equal(t, expected[position-1], actual)
+			}
+			position++
+		}
+	}
+}
+
+// ListFiles returns the sorted paths of the log's files whose names end with suffix.
+func ListFiles(t require.TestingT, fs vfs.FS, suffix string) (paths []string) {
+	names, err := fs.List(Directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, suffix) {
+			paths = append(paths, filepath.Join(Directory, name))
+		}
+	}
+	return paths
+}
+
+// FlipBit inverts one bit of the byte at offset in the file at path.
+func FlipBit(t require.TestingT, fs vfs.FS, path string, offset int) {
+	data, err := vfs.ReadFile(fs, path)
+	require.NoError(t, err)
+	data[offset] ^= 0x10
+	require.NoError(t, vfs.WriteFileAtomic(fs, path, data))
+}
+
+// FindDamage scrubs all of log and returns its damaged ranges.
+func FindDamage(t require.TestingT, log *eventlog.Log) []eventlog.Range {
+	for position := api.Position(1); position != 0; {
+		var err error
+		position, err = log.Scrub(position, 32<<10)
+		require.NoError(t, err)
+	}
+	return log.Damaged()
+}

@@ -1,0 +1,114 @@
+package eventlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+const (
+	defaultSegmentBytes = 16 << 20
+	defaultCacheBytes   = 8 << 20
+)
+
+// Options configure a Log. The zero value selects the defaults.
+type Options struct {
+	// Cache is shared by the logs of a node. Default: a private cache of 8 MiB.
+	Cache *Cache
+	// SegmentBytes is the size after which a new segment starts. Default: 16 MiB.
+	SegmentBytes int64
+}
+
+// Open opens or creates the log in directory. It reads only the last synced
+// segment and later ones, and keeps the longest valid prefix of unsynced events.
+// Damage to synced blocks is reported by Damaged. Damage to the tail file
+// shortens the log, which the caller detects by comparing End with its own record.
+func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
+	l := &Log{fs: filesystem, directory: directory, cache: options.Cache, segmentBytes: max(1, cmp.Or(options.SegmentBytes, defaultSegmentBytes))}
+	if l.cache == nil {
+		l.cache = NewCache(defaultCacheBytes)
+	}
+	if err := l.recoverState(); err != nil {
+		return nil, fmt.Errorf("open event log %s: %w", directory, err)
+	}
+	return l, nil
+}
+
+func (l *Log) recoverState() error {
+	if err := l.fs.MkdirAll(l.directory); err != nil {
+		return err
+	}
+	names, err := l.fs.List(l.directory)
+	if err != nil {
+		return err
+	}
+	data, err := vfs.ReadFile(l.fs, l.formatTailPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	tail, tailBytes, err := decodeTailFile(data)
+	if err != nil {
+		return err
+	}
+	l.synced = syncState{sealedEnd: tail.previous.Position, end: tail.Last(), tailBytes: int64(tailBytes), isUncertain: len(names) > 0}
+	l.isDirectoryDirty.Store(true)
+	recovered := &state{generation: l.cache.lastGeneration.Add(1), segmentStarts: listSegmentStarts(names), tail: tail}
+	if err := l.recoverBlocks(recovered); err != nil {
+		return err
+	}
+	recovered.end = recovered.tail.computeMark()
+	l.state.Store(recovered)
+	for _, start := range recovered.segmentStarts {
+		if _, exists := slices.BinarySearch(names, filepath.Base(l.formatSegmentPath(start))); !exists && start <= recovered.sealedEnd() {
+			l.damage.add(recovered.findSegment(start))
+		}
+	}
+	if err := l.shortenFile(l.formatTailPath(), int64(tailBytes)); err != nil {
+		return err
+	}
+	return l.removeExcess(recovered)
+}
+
+func listSegmentStarts(names []string) []api.Position {
+	starts := []api.Position{1}
+	for _, name := range names {
+		starts = append(starts, parseSegmentStarts(name)...)
+	}
+	slices.Sort(starts)
+	return slices.Compact(starts)
+}
+
+// recoverBlocks scans from the segment with the last synced block. It extends
+// recovered by the blocks that continue the chain, and selects the active segment.
+func (l *Log) recoverBlocks(recovered *state) error {
+	starts := append(slices.Clone(recovered.segmentStarts), math.MaxInt64)
+	firstNumber := max(1, recovered.countSegments(l.synced.sealedEnd)) - 1
+	for number := firstNumber; starts[number] <= recovered.sealedEnd()+1 && number+1 < len(starts); number++ {
+		blocks, err := l.scanSegment(Range{starts[number], starts[number+1] - 1})
+		if err != nil {
+			return err
+		}
+		var index segmentIndex
+		for _, block := range blocks {
+			if block.header.Previous == recovered.tail.previous {
+				recovered.tail = Block{previous: block.header.End, columns: AllColumns}
+			} else if block.header.End.Position > l.synced.sealedEnd {
+				break
+			}
+			index = append(index, block.toExtent())
+		}
+		if len(index) == 0 && number > firstNumber {
+			break
+		}
+		recovered.segmentStarts, recovered.activeIndex, recovered.activeBytes = slices.Clip(starts[:number+1]), index, index.findEndOffset()
+		l.damage.add(index.findGaps(Range{starts[number], recovered.sealedEnd()})...)
+	}
+	return nil
+}

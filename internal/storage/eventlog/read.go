@@ -1,0 +1,207 @@
+package eventlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+var readBuffers pool[[]byte]
+
+// ReadBlock returns the sealed block or the snapshot of the tail that holds
+// position, with at least the given columns. Damage is codec.ErrCorrupt and is
+// then reported by Damaged.
+func (l *Log) ReadBlock(position api.Position, columns Columns) (*Block, error) {
+	l.layoutMutex.RLock()
+	defer l.layoutMutex.RUnlock()
+	return l.readBlock(l.state.Load(), position, columns)
+}
+
+func (s *state) checkPosition(position api.Position) error {
+	if position == 0 || position > s.end.Position {
+		return fmt.Errorf("%w: position %d, log end %d", ErrOutOfRange, position, s.end.Position)
+	}
+	return nil
+}
+
+func (l *Log) readBlock(current *state, position api.Position, columns Columns) (*Block, error) {
+	if err := current.checkPosition(position); err != nil {
+		return nil, err
+	}
+	if position > current.sealedEnd() {
+		return &current.tail, nil
+	}
+	extents, err := l.locateBlocks(current, position)
+	if err != nil {
+		return nil, err
+	}
+	if entry := l.cache.get(cacheKey{generation: current.generation, first: extents[0].First}); entry != nil {
+		if entry.block.columns&columns == columns {
+			return entry.block, nil
+		}
+		columns |= entry.block.columns
+	}
+	block := new(Block)
+	err = l.useHeader(current, extents[0], func(header Header) error {
+		return l.recordDamage(header.Range(), header.decodeInto(block, columns))
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.cache.putBlock(current.generation, block)
+	return block, nil
+}
+
+// locateBlocks returns the extents from the sealed block that holds position to the end of its segment.
+func (l *Log) locateBlocks(current *state, position api.Position) (segmentIndex, error) {
+	segment := current.findSegment(position)
+	index, err := l.loadIndex(current, segment)
+	if err != nil {
+		return nil, err
+	}
+	if extents := index[index.search(position):]; len(extents) > 0 && extents[0].First <= position {
+		return extents, nil
+	}
+	return nil, l.recordDamage(Range{position, position}, fmt.Errorf("%w: block is missing from segment %v", codec.ErrCorrupt, segment))
+}
+
+// useHeader reads a stored block. The header is valid only during the call of use.
+func (l *Log) useHeader(current *state, block extent, use func(Header) error) (err error) {
+	buffer := readBuffers.get()
+	defer readBuffers.put(buffer)
+	var header Header
+	if *buffer, header, err = l.readExtents(current, (*buffer)[:0], segmentIndex{block}); err != nil {
+		return err
+	}
+	return use(header)
+}
+
+// readExtents appends blocks that are adjacent in one file to buffer, with one
+// read. On an error it still returns the intact blocks before the failure. last
+// is the header of the last block returned.
+func (l *Log) readExtents(current *state, buffer []byte, extents segmentIndex) (_ []byte, last Header, err error) {
+	size := int(extents[len(extents)-1].endOffset() - extents[0].offset)
+	buffer = slices.Grow(buffer, size)
+	var data []byte
+	err = l.useExistingFile(l.formatSegmentPath(current.findSegment(extents[0].First).First), func(file vfs.File) error {
+		count, err := file.ReadAt(buffer[len(buffer):len(buffer)+size], extents[0].offset)
+		data = buffer[len(buffer) : len(buffer)+count]
+		return err
+	})
+	if err != nil && !isDataLoss(err) {
+		return buffer, last, err
+	}
+	for _, block := range extents {
+		header, err := parseStoredHeader(data, block.offset)
+		if err == nil && (header.Range() != block.Range || int64(header.Length) != block.length) {
+			err = fmt.Errorf("%w: offset %d has block %v of %d bytes", codec.ErrCorrupt, block.offset, header.Range(), header.Length)
+		}
+		if err != nil {
+			return buffer, last, l.recordDamage(block.Range, err)
+		}
+		toggleOffsetMask(data, block.offset)
+		buffer, data, last = buffer[:len(buffer)+header.Length], data[header.Length:], header
+	}
+	return buffer, last, nil
+}
+
+// MarkAt returns the mark of any position from 0 to End.
+func (l *Log) MarkAt(position api.Position) (event.Mark, error) {
+	l.layoutMutex.RLock()
+	defer l.layoutMutex.RUnlock()
+	return l.readMark(l.state.Load(), position)
+}
+
+func (l *Log) readMark(current *state, position api.Position) (event.Mark, error) {
+	if position == current.end.Position {
+		return current.end, nil
+	}
+	tail, err := l.readTailAt(current, position)
+	if err != nil {
+		return event.Mark{}, err
+	}
+	return tail.computeMark(), nil
+}
+
+// readTailAt returns the tail that the log had when it ended at position. At a
+// block boundary, the header of either adjacent block is sufficient.
+func (l *Log) readTailAt(current *state, position api.Position) (*Block, error) {
+	empty := &Block{columns: AllColumns}
+	if position == 0 {
+		return empty, nil
+	}
+	if err := current.checkPosition(position); err != nil {
+		return nil, err
+	}
+	if position >= current.sealedEnd() {
+		return current.tail.slicePrefix(position), nil
+	}
+	extents, err := l.locateBlocks(current, position)
+	if err == nil && extents[0].Last == position {
+		err = l.useHeader(current, extents[0], func(header Header) error {
+			empty.previous = header.End
+			return nil
+		})
+		if err == nil {
+			return empty, nil
+		}
+	}
+	if err != nil && !errors.Is(err, codec.ErrCorrupt) {
+		return nil, err
+	}
+	block, err := l.readBlock(current, position+1, AllColumns)
+	if err != nil {
+		return nil, err
+	}
+	return block.slicePrefix(position), nil
+}
+
+// BoundaryAt returns the mark of the last event at or before position that ends
+// an append, or the zero Mark if there is none.
+func (l *Log) BoundaryAt(position api.Position) (event.Mark, error) {
+	l.layoutMutex.RLock()
+	defer l.layoutMutex.RUnlock()
+	for current := l.state.Load(); position > 0; {
+		block, err := l.readBlock(current, position, Headers)
+		if err != nil {
+			return event.Mark{}, err
+		}
+		for ; position >= block.First(); position-- {
+			if block.Event(int(position - block.First())).EndsAppend {
+				return l.readMark(current, position)
+			}
+		}
+	}
+	return event.Mark{}, nil
+}
+
+// SeekTime returns the first position whose commit time is at or after target,
+// or End+1. It is a binary search over blocks.
+func (l *Log) SeekTime(target time.Time) (api.Position, error) {
+	l.layoutMutex.RLock()
+	defer l.layoutMutex.RUnlock()
+	current := l.state.Load()
+	low, high := api.Position(1), current.end.Position+1
+	for low < high {
+		block, err := l.readBlock(current, low+(high-low)/2, Headers)
+		if err != nil {
+			return 0, err
+		}
+		switch index := sort.Search(block.Len(), func(index int) bool { return !block.Event(index).Time.Before(target) }); index {
+		case 0:
+			high = block.First()
+		case block.Len():
+			low = block.Last() + 1
+		default:
+			return block.First() + api.Position(index), nil
+		}
+	}
+	return low, nil
+}

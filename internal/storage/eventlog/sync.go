@@ -1,0 +1,141 @@
+package eventlog
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+const tailFileName = "tail"
+
+// syncState describes the content of the tail file.
+type syncState struct {
+	sealedEnd, end api.Position
+	// tailBytes is the length of the valid records.
+	tailBytes int64
+	// isUncertain is true until the first Sync after Open, because the previous
+	// process may have been killed between a write and its fsync.
+	isUncertain bool
+}
+
+// appendTailRecord appends a record with rows and the mark that follows them.
+func appendTailRecord(buffer []byte, mark event.Mark, rows []byte) []byte {
+	return codec.AppendBytes(buffer, codec.EncodeEnvelope(formatVersion, append(event.AppendMark(nil, mark), rows...)))
+}
+
+// encodeTailFile returns a whole tail file. Its first record has no rows and
+// fits in one sector, so overwriting it is atomic.
+func encodeTailFile(tail *Block, end event.Mark) []byte {
+	return appendTailRecord(appendTailRecord(nil, tail.previous, nil), end, tail.rows)
+}
+
+// decodeTailFile returns the events and the length of the valid prefix of a tail
+// file. Records left from an earlier tail are invalid because they do not
+// continue the chain. The only error is codec.ErrNewerFormat.
+func decodeTailFile(data []byte) (tail Block, validBytes int, err error) {
+	tail.columns = AllColumns
+	hasher := tail.newHasher()
+	for records := codec.NewReader(data); records.Len() > 0; validBytes = len(data) - records.Len() {
+		payload, err := codec.DecodeEnvelope(records.Bytes(), formatVersion)
+		if errors.Is(err, codec.ErrNewerFormat) {
+			return Block{}, 0, err
+		}
+		reader, extended := codec.NewReader(payload), tail
+		mark, rows := event.ReadMark(reader), reader.Raw(reader.Len())
+		if validBytes == 0 {
+			extended.previous = mark
+			hasher = extended.newHasher()
+		}
+		hasher.Write(rows)
+		for view := new(row); view.parse(rows); rows = rows[view.countBytes():] {
+			extended.appendRow(view)
+		}
+		if reader.Err() != nil || len(rows) > 0 || extended.isFullAt(extended.Len()) || extended.sumMark(hasher) != mark {
+			break
+		}
+		tail = extended
+	}
+	return tail, validBytes, nil
+}
+
+func (l *Log) formatTailPath() string { return filepath.Join(l.directory, tailFileName) }
+
+// Sync makes all events appended before the call durable and returns the durable
+// end. It costs one fdatasync, one more if a block was sealed, and none if
+// nothing changed. It can be repeated after a full disk; a failed fsync is permanent.
+func (l *Log) Sync() (api.Position, error) {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	if err := l.syncCurrentState(); err != nil {
+		return 0, err
+	}
+	return l.synced.end, nil
+}
+
+func (l *Log) syncCurrentState() error {
+	if err := l.checkWritable(); err != nil {
+		return err
+	}
+	current := l.state.Load()
+	if current.end.Position == l.synced.end && !l.synced.isUncertain {
+		return nil
+	}
+	for position := l.synced.sealedEnd + 1; position <= current.sealedEnd(); {
+		segment := current.findSegment(position)
+		if err := l.syncSegment(segment); err != nil {
+			return err
+		}
+		position = segment.Last + 1
+	}
+	return l.useFile(l.formatTailPath(), func(file vfs.File) error {
+		if err := l.syncDirectory(); err != nil {
+			return err
+		}
+		return l.syncTail(file, current)
+	})
+}
+
+func (l *Log) syncSegment(segment Range) error {
+	err := l.useExistingFile(l.formatSegmentPath(segment.First), func(file vfs.File) error { return l.recordFailure(file.Sync()) })
+	if errors.Is(err, fs.ErrNotExist) {
+		// Equivalent to a deletion just after the fsync.
+		l.damage.add(segment)
+		return nil
+	}
+	return err
+}
+
+func (l *Log) syncDirectory() error {
+	if !l.isDirectoryDirty.Swap(false) {
+		return nil
+	}
+	return l.recordFailure(l.fs.SyncDir(l.directory))
+}
+
+// syncTail appends the new rows to the tail file, or overwrites it if its events are now in a durable block.
+func (l *Log) syncTail(file vfs.File, current *state) error {
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	var data []byte
+	tail, offset := &current.tail, l.synced.tailBytes
+	if offset == 0 || size < offset || l.synced.sealedEnd != current.sealedEnd() {
+		data, offset = encodeTailFile(tail, current.end), 0
+	} else if l.synced.end != current.end.Position {
+		data = appendTailRecord(nil, current.end, tail.rows[tail.findRowOffset(int(l.synced.end-current.sealedEnd())):])
+	}
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	if err := l.recordFailure(file.Sync()); err != nil {
+		return err
+	}
+	l.synced = syncState{sealedEnd: current.sealedEnd(), end: current.end.Position, tailBytes: offset + int64(len(data))}
+	return nil
+}
