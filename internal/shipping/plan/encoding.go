@@ -1,0 +1,173 @@
+package plan
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/event"
+)
+
+const formatVersion = 1
+
+// Gossip is one message from a node to its peers.
+type Gossip struct {
+	Report
+	// OriginContacts and LinkContacts are the sender's contact tables. Most messages omit them.
+	OriginContacts, LinkContacts []Contact
+}
+
+// Encode returns the wire form of g.
+func (g *Gossip) Encode() []byte {
+	buffer := append(make([]byte, 0, 256+64*len(g.Mirrors)), formatVersion)
+	buffer = binary.AppendUvarint(codec.AppendBytes(buffer, g.Node), g.BootEpoch)
+	for _, flag := range []bool{g.HasQuorum, g.Whole, g.Eligible, g.Congested} {
+		buffer = codec.AppendBool(buffer, flag)
+	}
+	buffer = appendList(buffer, g.Removing, codec.AppendBytes)
+	buffer = appendList(buffer, g.Excluded, codec.AppendBytes)
+	buffer = appendList(buffer, g.Mirrors, appendMirror)
+	buffer = appendList(buffer, g.Links, appendLink)
+	buffer = appendList(buffer, g.OriginContacts, appendContact)
+	return appendList(buffer, g.LinkContacts, appendContact)
+}
+
+// DecodeGossip decodes what Gossip.Encode returned.
+func DecodeGossip(data []byte) (Gossip, error) {
+	return decodeMessage(data, func(reader *codec.Reader) Gossip {
+		return Gossip{
+			Report: Report{
+				Node: reader.Text(), BootEpoch: reader.Uvarint(),
+				HasQuorum: reader.Bool(), Whole: reader.Bool(), Eligible: reader.Bool(), Congested: reader.Bool(),
+				Removing: readList(reader, (*codec.Reader).Text), Excluded: readList(reader, (*codec.Reader).Text),
+				Mirrors: readList(reader, readMirror), Links: readList(reader, readLink),
+			},
+			OriginContacts: readList(reader, readContact), LinkContacts: readList(reader, readContact),
+		}
+	})
+}
+
+// Encode returns the wire form of a.
+func (a *Advertisement) Encode() []byte {
+	buffer := codec.AppendBool([]byte{formatVersion}, a.HasQuorum)
+	buffer = binary.AppendUvarint(buffer, uint64(a.Confirmed))
+	return appendList(appendList(buffer, a.Offers, appendOffer), a.Contacts, appendContact)
+}
+
+// DecodeAdvertisement decodes what Advertisement.Encode returned.
+func DecodeAdvertisement(data []byte) (Advertisement, error) {
+	return decodeMessage(data, func(reader *codec.Reader) Advertisement {
+		return Advertisement{
+			HasQuorum: reader.Bool(), Confirmed: readPosition(reader),
+			Offers: readList(reader, readOffer), Contacts: readList(reader, readContact),
+		}
+	})
+}
+
+// Encode returns the wire form of f.
+func (f *ForwardRequest) Encode() []byte {
+	buffer := appendList([]byte{formatVersion}, f.Path, codec.AppendBytes)
+	return event.EncodeAppends(appendLinkID(buffer, f.Link), f.Appends)
+}
+
+// DecodeForwardRequest decodes what ForwardRequest.Encode returned. The result aliases data.
+func DecodeForwardRequest(data []byte) (ForwardRequest, error) {
+	return decodeMessage(data, func(reader *codec.Reader) ForwardRequest {
+		request := ForwardRequest{Path: readList(reader, (*codec.Reader).Text), Link: readLinkID(reader)}
+		var err error
+		if request.Appends, err = event.DecodeAppends(reader.Raw(reader.Len()), nil); err != nil {
+			reader.Fail()
+		}
+		return request
+	})
+}
+
+func decodeMessage[T any](data []byte, readBody func(*codec.Reader) T) (message T, err error) {
+	reader := codec.NewReader(data)
+	if version := reader.Byte(); version > formatVersion {
+		return message, fmt.Errorf("%w: message version %d, supported %d", codec.ErrNewerFormat, version, formatVersion)
+	}
+	message = readBody(reader)
+	return message, reader.Finish()
+}
+
+func appendList[T any](buffer []byte, items []T, appendItem func([]byte, T) []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(items)))
+	for _, item := range items {
+		buffer = appendItem(buffer, item)
+	}
+	return buffer
+}
+
+func readList[T any](reader *codec.Reader, readItem func(*codec.Reader) T) []T {
+	const maxItems = 1 << 16
+	count := reader.Count()
+	if count > maxItems {
+		reader.Fail()
+	}
+	if count == 0 || reader.Err() != nil {
+		return nil
+	}
+	items := make([]T, count)
+	for index := range items {
+		items[index] = readItem(reader)
+	}
+	return items
+}
+
+func readPosition(reader *codec.Reader) api.Position { return api.Position(reader.Uvarint()) }
+
+func appendNumbers(buffer []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		buffer = binary.AppendUvarint(buffer, number)
+	}
+	return buffer
+}
+
+func appendMirror(buffer []byte, mirror MirrorReport) []byte {
+	buffer = appendNumbers(codec.AppendBytes(buffer, mirror.Origin), mirror.Generation, uint64(mirror.End), uint64(mirror.Verified))
+	return codec.AppendBool(event.AppendMark(buffer, mirror.Durable), mirror.Receiving)
+}
+
+func readMirror(reader *codec.Reader) MirrorReport {
+	return MirrorReport{
+		Origin: reader.Text(), Generation: reader.Uvarint(), End: readPosition(reader), Verified: readPosition(reader),
+		Durable: event.ReadMark(reader), Receiving: reader.Bool(),
+	}
+}
+
+func appendLinkID(buffer []byte, id LinkID) []byte {
+	return binary.AppendUvarint(codec.AppendBool(codec.AppendBytes(buffer, id.Realm), id.Dialed), id.Serial)
+}
+
+func readLinkID(reader *codec.Reader) LinkID {
+	return LinkID{Realm: reader.Text(), Dialed: reader.Bool(), Serial: reader.Uvarint()}
+}
+
+func appendLink(buffer []byte, link LinkReport) []byte {
+	buffer = codec.AppendBool(codec.AppendBool(appendLinkID(buffer, link.LinkID), link.Degraded), link.Suspect)
+	return appendList(buffer, link.Offers, appendOffer)
+}
+
+func readLink(reader *codec.Reader) LinkReport {
+	return LinkReport{LinkID: readLinkID(reader), Degraded: reader.Bool(), Suspect: reader.Bool(), Offers: readList(reader, readOffer)}
+}
+
+func appendOffer(buffer []byte, offer Offer) []byte {
+	return append(appendNumbers(codec.AppendBytes(buffer, offer.Origin), uint64(offer.End)), byte(offer.Distance))
+}
+
+func readOffer(reader *codec.Reader) Offer {
+	return Offer{Origin: reader.Text(), End: readPosition(reader), Distance: int(reader.Byte())}
+}
+
+func appendContact(buffer []byte, contact Contact) []byte {
+	buffer = binary.AppendVarint(codec.AppendBytes(buffer, contact.Realm), contact.Time.UnixMilli())
+	return appendNumbers(buffer, uint64(contact.End), uint64(contact.Confirmed))
+}
+
+func readContact(reader *codec.Reader) Contact {
+	return Contact{Realm: reader.Text(), Time: time.UnixMilli(reader.Varint()).UTC(), End: readPosition(reader), Confirmed: readPosition(reader)}
+}

@@ -1,0 +1,123 @@
+package plan
+
+import "time"
+
+const (
+	// The ping intervals keep an idle link under 10 MB a day, counting TCP, IP and TLS headers.
+	controlPingInterval = 3 * time.Second
+	bulkPingInterval    = 15 * time.Second
+	// acceptorPingDelay leaves the pings of an idle link to the dialing end.
+	acceptorPingDelay = time.Second
+
+	// linkTimeout is under half of 15 s: if one direction fails, the end that still
+	// receives starts its own timeout only when the other has given up.
+	linkTimeout    = 6500 * time.Millisecond
+	controlTimeout = 14 * time.Second
+	bulkTimeout    = 30 * time.Second
+
+	// LivenessInterval is how often Liveness.Step expects to be called.
+	LivenessInterval = 250 * time.Millisecond
+	probeDelay       = 400 * time.Millisecond
+	suspicionDelay   = 700 * time.Millisecond
+	// acknowledgedBytes is more than a ping and its answer, which must not be acknowledged in turn.
+	acknowledgedBytes = 1024
+)
+
+// Indexes of the two connections of a link.
+const (
+	ControlConnection = iota
+	BulkConnection
+	ConnectionCount
+)
+
+// Traffic has the cumulative byte counts of one connection.
+type Traffic struct{ Sent, Received uint64 }
+
+// Verdict is the result of Liveness.Step.
+type Verdict struct {
+	// Ping says on which connections to send a ping.
+	Ping [ConnectionCount]bool
+	// Suspect asks for a replacement link, and Failed for closing this one.
+	Suspect, Failed bool
+}
+
+// Liveness detects a silent failure at one end of a link.
+//
+// A timeout that is safe on a congested link is too long to resume quickly after
+// a NAT has dropped the connections. So the dialing end also suspects the link
+// when it has sent something and neither connection has answered for two round
+// trips. Suspicion only starts new dials. If one completes while the link is
+// still silent, the path works and the old connections do not. To keep a slow
+// upload from looking silent, the accepting end acknowledges data with a ping.
+type Liveness struct {
+	dialed      bool
+	roundTrip   time.Duration
+	connections [ConnectionCount]connectionLiveness
+	// unansweredSince is the first send, and probedAt the first probe, since anything was received.
+	unansweredSince, probedAt time.Time
+	unacknowledgedBytes       uint64
+}
+
+type connectionLiveness struct {
+	Traffic
+	sentAt, receivedAt time.Time
+}
+
+// NewLiveness returns the detector for a link that opened at now. Only the dialing end uses roundTrip.
+func NewLiveness(now time.Time, dialed bool, roundTrip time.Duration) *Liveness {
+	opened := connectionLiveness{sentAt: now, receivedAt: now}
+	return &Liveness{dialed: dialed, roundTrip: roundTrip, connections: [ConnectionCount]connectionLiveness{opened, opened}}
+}
+
+// Silence returns how long neither connection has received anything.
+func (l *Liveness) Silence(now time.Time) time.Duration {
+	return min(now.Sub(l.connections[ControlConnection].receivedAt), now.Sub(l.connections[BulkConnection].receivedAt))
+}
+
+// Step takes the current byte counts.
+func (l *Liveness) Step(now time.Time, traffic [ConnectionCount]Traffic) (verdict Verdict) {
+	l.recordTraffic(now, traffic)
+	control, bulk := &l.connections[ControlConnection], &l.connections[BulkConnection]
+	verdict.Failed = l.Silence(now) > linkTimeout || now.Sub(control.receivedAt) > controlTimeout || now.Sub(bulk.receivedAt) > bulkTimeout
+	for index, interval := range [ConnectionCount]time.Duration{controlPingInterval, bulkPingInterval} {
+		if !l.dialed {
+			interval += acceptorPingDelay
+		}
+		verdict.Ping[index] = now.Sub(l.connections[index].sentAt) >= interval-LivenessInterval
+	}
+	switch {
+	case !l.dialed:
+		idle := min(now.Sub(control.sentAt), now.Sub(bulk.sentAt))
+		if l.unacknowledgedBytes >= acknowledgedBytes && idle >= probeDelay {
+			verdict.Ping[ControlConnection] = true
+		}
+	case !l.probedAt.IsZero():
+		verdict.Suspect = now.Sub(l.probedAt) >= suspicionDelay+l.roundTrip
+	case !l.unansweredSince.IsZero() && now.Sub(l.unansweredSince) >= max(probeDelay, l.roundTrip):
+		l.probedAt, verdict.Ping = now, [ConnectionCount]bool{true, true}
+	}
+	return verdict
+}
+
+func (l *Liveness) recordTraffic(now time.Time, traffic [ConnectionCount]Traffic) {
+	var sent, received bool
+	for index, counts := range traffic {
+		connection := &l.connections[index]
+		if counts.Sent != connection.Sent {
+			connection.sentAt, sent = now, true
+		}
+		if counts.Received != connection.Received {
+			connection.receivedAt, received = now, true
+			l.unacknowledgedBytes += counts.Received - connection.Received
+		}
+		connection.Traffic = counts
+	}
+	if sent {
+		l.unacknowledgedBytes = 0
+	}
+	if received {
+		l.unansweredSince, l.probedAt = time.Time{}, time.Time{}
+	} else if sent && l.unansweredSince.IsZero() {
+		l.unansweredSince = now
+	}
+}

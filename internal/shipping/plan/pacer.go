@@ -1,0 +1,136 @@
+package plan
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// PacerInterval is how often Pacer.Step expects to be called during catch-up.
+	PacerInterval = 100 * time.Millisecond
+	// MinCatchUpRate, in bytes per second per node, keeps live load from starving catch-up.
+	MinCatchUpRate = 8 << 20
+	// initialCatchUpRate is where each catch-up starts.
+	initialCatchUpRate = 16 << 20
+
+	rateIncrease = 1.25
+	rateDecrease = 0.7
+	// A latency is high above latencyFactor times its baseline plus latencySlack.
+	latencyFactor = 1.5
+	latencySlack  = 2 * time.Millisecond
+	// maxApplyLag is the count of committed but unapplied Raft entries that signals congestion.
+	maxApplyLag = 64
+	// Time constants with which a baseline follows the latency: without catch-up,
+	// and at MinCatchUpRate, where catch-up is unlikely to be the cause.
+	idleBaselineTime  = 4 * time.Second
+	floorBaselineTime = 10 * time.Second
+	// catchUpPause without paced bytes ends a catch-up.
+	catchUpPause = time.Second
+)
+
+// LoadSample is the state of a node's live work.
+type LoadSample struct {
+	// SyncLatency and CommitLatency are recent averages. They are ignored unless
+	// CommitIndex has changed, because an idle node does not update them.
+	SyncLatency, CommitLatency time.Duration
+	CommitIndex, AppliedIndex  uint64
+	// PacedBytes is the cumulative count of catch-up bytes on this node.
+	PacedBytes uint64
+	// PeersCongested is View.ArePeersCongested.
+	PeersCongested bool
+}
+
+// Pacer sets a node's catch-up rate by feedback. It learns the latency of live
+// work while there is no catch-up. During one, it raises the rate until the
+// latency exceeds that baseline, and lowers it while it does. The zero value is
+// ready to use.
+type Pacer struct {
+	previous   LoadSample
+	previousAt time.Time
+	activeAt   time.Time
+	baselines  [2]float64
+	rate       float64
+	congested  bool
+}
+
+// Rate returns the allowed catch-up bytes per second.
+func (p *Pacer) Rate() float64 {
+	if p.rate == 0 {
+		return initialCatchUpRate
+	}
+	return p.rate
+}
+
+// IsCongested reports whether this node's live work is slower than its baseline during a catch-up.
+func (p *Pacer) IsCongested() bool { return p.congested }
+
+// IsActive reports whether a catch-up was running at the last Step.
+func (p *Pacer) IsActive() bool { return p.rate != 0 }
+
+// Step adjusts the rate. It ignores a call within PacerInterval of the last.
+func (p *Pacer) Step(now time.Time, sample LoadSample) {
+	elapsed := now.Sub(p.previousAt)
+	if elapsed < PacerInterval {
+		return
+	}
+	usedRate := float64(sample.PacedBytes-p.previous.PacedBytes) / elapsed.Seconds()
+	hasLiveWork := sample.CommitIndex != p.previous.CommitIndex
+	p.previous, p.previousAt = sample, now
+	if usedRate > 0 {
+		p.activeAt = now
+	}
+	if now.Sub(p.activeAt) >= catchUpPause {
+		p.rate, p.congested = 0, false
+		if hasLiveWork {
+			p.updateBaselines(sample, elapsed, idleBaselineTime)
+		}
+		return
+	}
+	p.congested = hasLiveWork && p.exceedsBaselines(sample) || sample.CommitIndex > sample.AppliedIndex+maxApplyLag
+	switch p.rate = p.Rate(); {
+	case p.congested || sample.PeersCongested:
+		p.rate = max(MinCatchUpRate, p.rate*rateDecrease)
+	case usedRate > p.rate/2:
+		p.rate *= rateIncrease
+	}
+	if hasLiveWork && p.rate == MinCatchUpRate {
+		p.updateBaselines(sample, elapsed, floorBaselineTime)
+	}
+}
+
+func (s LoadSample) listLatencies() [2]time.Duration {
+	return [2]time.Duration{s.SyncLatency, s.CommitLatency}
+}
+
+func (p *Pacer) exceedsBaselines(sample LoadSample) bool {
+	for index, latency := range sample.listLatencies() {
+		if latency > time.Duration(latencyFactor*p.baselines[index])+latencySlack {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Pacer) updateBaselines(sample LoadSample, elapsed, timeConstant time.Duration) {
+	weight := 1 - math.Exp(-elapsed.Seconds()/timeConstant.Seconds())
+	for index, latency := range sample.listLatencies() {
+		if p.baselines[index] == 0 {
+			p.baselines[index] = float64(latency)
+		}
+		p.baselines[index] += weight * (float64(latency) - p.baselines[index])
+	}
+}
+
+// ArePeersCongested reports whether congestion on other nodes slows commits: on
+// the node leader, or on so many that every majority includes one.
+func (v *View) ArePeersCongested(leader string) bool {
+	count := 0
+	for _, report := range v.Reports {
+		if report.Congested && report != v.Local {
+			if count++; report.Node == leader {
+				return true
+			}
+		}
+	}
+	return 2*count >= len(v.Reports)
+}

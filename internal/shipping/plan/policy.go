@@ -1,0 +1,132 @@
+// Package plan makes the decisions of shipping: which node dials, where each
+// node copies a mirror from, which watermark to commit, how to route a
+// forwarded append and how fast to catch up. It does no I/O and reads no clock,
+// and equal inputs give equal results.
+//
+// The nodes of a realm exchange a Report each, and every node decides for itself
+// from its View of those reports. Views may disagree for a moment. That can cost
+// a second connection or a repeated block, but never a wrong result: only
+// committed watermarks make events readable.
+package plan
+
+import (
+	"fmt"
+	"math"
+	"net"
+	"path"
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// Uplink is a realm to dial.
+type Uplink struct {
+	Realm string `yaml:"realm"`
+	// Addresses are the link addresses of the nodes of Realm.
+	Addresses []string `yaml:"addresses"`
+	// Mirrors are further realms to mirror through Realm.
+	Mirrors []string `yaml:"mirrors,omitempty"`
+	// UploadMbitPerSecond and DownloadMbitPerSecond cap log transfer; 0 is no cap.
+	UploadMbitPerSecond   float64 `yaml:"upload_mbit_s,omitempty"`
+	DownloadMbitPerSecond float64 `yaml:"download_mbit_s,omitempty"`
+}
+
+// Relay grants connected realms access to third realms. Every value is a path.Match pattern of realm names.
+type Relay struct {
+	// Realms are the connected realms that the rule applies to.
+	Realms []string `yaml:"realms"`
+	// Read are the origins that they may mirror from this realm.
+	Read []string `yaml:"read,omitempty"`
+	// Append are the owners to which this realm forwards their appends.
+	Append []string `yaml:"append,omitempty"`
+}
+
+// Policy is what the configuration of Realm allows other realms to do.
+type Policy struct {
+	Realm   string
+	Uplinks []Uplink
+	Relays  []Relay
+}
+
+// Validate returns an error that names the first invalid value.
+func (p *Policy) Validate() error {
+	for index, uplink := range p.Uplinks {
+		if p.FindUplink(uplink.Realm) != &p.Uplinks[index] {
+			return fmt.Errorf("uplinks lists realm %q twice", uplink.Realm)
+		}
+		if err := uplink.validate(p.Realm); err != nil {
+			return fmt.Errorf("uplink %q: %w", uplink.Realm, err)
+		}
+	}
+	for _, relay := range p.Relays {
+		for _, pattern := range slices.Concat(relay.Realms, relay.Read, relay.Append) {
+			if _, err := path.Match(pattern, ""); err != nil {
+				return fmt.Errorf("relays: pattern %q: %w", pattern, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (u *Uplink) validate(localRealm string) error {
+	for _, realm := range u.ListOrigins() {
+		if err := api.ValidateRealm(realm); err != nil {
+			return err
+		}
+		if realm == localRealm {
+			return fmt.Errorf("realm %q cannot mirror itself", realm)
+		}
+	}
+	if len(u.Addresses) == 0 {
+		return fmt.Errorf("addresses must list at least one node of realm %q", u.Realm)
+	}
+	for _, address := range u.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return err
+		}
+	}
+	for _, limit := range []float64{u.UploadMbitPerSecond, u.DownloadMbitPerSecond} {
+		if limit < 0 || math.IsNaN(limit) || math.IsInf(limit, 0) {
+			return fmt.Errorf("bandwidth cap %v Mbit/s must be a positive number, or 0 for no cap", limit)
+		}
+	}
+	return nil
+}
+
+// ListOrigins returns the realms that are mirrored over the uplink.
+func (u *Uplink) ListOrigins() []string { return append([]string{u.Realm}, u.Mirrors...) }
+
+// FindUplink returns the uplink to realm, or nil.
+func (p *Policy) FindUplink(realm string) *Uplink {
+	if index := slices.IndexFunc(p.Uplinks, func(uplink Uplink) bool { return uplink.Realm == realm }); index >= 0 {
+		return &p.Uplinks[index]
+	}
+	return nil
+}
+
+// MayShip reports whether the log of origin is accepted from the linked realm remote.
+func (p *Policy) MayShip(remote, origin string) bool {
+	uplink := p.FindUplink(remote)
+	return origin != p.Realm && (origin == remote || uplink != nil && slices.Contains(uplink.Mirrors, origin))
+}
+
+// MayRead reports whether the linked realm remote may mirror origin from this realm.
+func (p *Policy) MayRead(remote, origin string) bool {
+	return origin == p.Realm || slices.ContainsFunc(p.Relays, func(relay Relay) bool {
+		return matchesAny(relay.Realms, remote) && matchesAny(relay.Read, origin)
+	})
+}
+
+// MayAppend reports whether the linked realm remote may send this realm an append for owner.
+func (p *Policy) MayAppend(remote, owner string) bool {
+	return owner == p.Realm || slices.ContainsFunc(p.Relays, func(relay Relay) bool {
+		return matchesAny(relay.Realms, remote) && matchesAny(relay.Append, owner)
+	})
+}
+
+func matchesAny(patterns []string, realm string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		matched, _ := path.Match(pattern, realm)
+		return matched
+	})
+}

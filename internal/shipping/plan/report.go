@@ -1,0 +1,129 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+)
+
+// Report is the complete shipping state of one node. It is immutable once it is in a View.
+type Report struct {
+	Node      string
+	BootEpoch uint64
+	// HasQuorum is true if the node is confirmed and has recently known a leader.
+	HasQuorum bool
+	// Whole is true once the node has held every mirror up to the watermarks that it found at boot.
+	Whole bool
+	// Eligible is true if the node can carry a link without degrading it.
+	Eligible bool
+	// Congested is true while the node's live work is slower than without catch-up.
+	Congested bool
+	// Removing lists the members that this node is about to remove, and Excluded
+	// those that its watermark proposals no longer depend on.
+	Removing, Excluded []string
+	// Mirrors is sorted by Origin.
+	Mirrors []MirrorReport
+	Links   []LinkReport
+}
+
+// MirrorReport describes a node's copy of the log of Origin.
+type MirrorReport struct {
+	Origin     string
+	Generation uint64
+	// End is the last position that the node can serve to a peer.
+	End api.Position
+	// Durable is the last append boundary that the node has synced.
+	Durable event.Mark
+	// Verified is the highest watermark that the copy is known to match.
+	Verified api.Position
+	// Receiving is true while the node takes Origin from a link.
+	Receiving bool
+}
+
+// LinkID identifies a link at one of its ends.
+type LinkID struct {
+	// Realm is the realm at the other end.
+	Realm string
+	// Dialed is true at the end that opened the link.
+	Dialed bool
+	// Serial is chosen by the dialing node, above that of every link it knows. Both
+	// ends prefer the highest, so they agree on the link that replaces the others.
+	Serial uint64
+}
+
+// LinkReport describes a link that a node carries.
+type LinkReport struct {
+	LinkID
+	// Degraded is true if the node at either end is cut off from its realm's majority.
+	Degraded bool
+	// Suspect is true if the other end is late in answering.
+	Suspect bool
+	Offers  []Offer
+}
+
+// Offer says that the other end of a link can serve the log of Origin.
+type Offer struct {
+	Origin string
+	// End is the last position that it can serve.
+	End api.Position
+	// Distance is the count of links on its working route to Origin, including this
+	// one. It is 0 without such a route, when End is not expected to grow.
+	Distance int
+}
+
+// Advertisement is what each end of a link tells the other whenever it changes.
+type Advertisement struct {
+	HasQuorum bool
+	// Confirmed is the sender's watermark for the recipient's log.
+	Confirmed api.Position
+	Offers    []Offer
+	// Contacts has the sender's last contact with each relayed origin.
+	Contacts []Contact
+}
+
+// Contact is what was known about Realm when it was last heard from.
+type Contact struct {
+	Realm string
+	Time  time.Time
+	// End is the end of the log of Realm.
+	End api.Position
+	// Confirmed is the watermark of Realm for the local log. Only a link tells it.
+	Confirmed api.Position
+}
+
+// FindMirror returns the report on origin, or nil.
+func (r *Report) FindMirror(origin string) *MirrorReport {
+	index, found := slices.BinarySearchFunc(r.Mirrors, origin, func(mirror MirrorReport, origin string) int {
+		return strings.Compare(mirror.Origin, origin)
+	})
+	if !found {
+		return nil
+	}
+	return &r.Mirrors[index]
+}
+
+// Origin is the committed state of a mirrored realm.
+type Origin struct {
+	Realm      string
+	Generation uint64
+	Watermark  event.Mark
+}
+
+// findCopy returns the report on the current generation of origin, or that of an empty copy.
+func (r *Report) findCopy(origin Origin) MirrorReport {
+	if mirror := r.FindMirror(origin.Realm); mirror != nil && mirror.Generation == origin.Generation {
+		return *mirror
+	}
+	return MirrorReport{}
+}
+
+// Holds reports whether the node durably holds all origins up to their watermarks.
+func (r *Report) Holds(origins []Origin) bool {
+	return !slices.ContainsFunc(origins, func(origin Origin) bool {
+		mirror := r.findCopy(origin)
+		return min(mirror.Durable.Position, mirror.Verified) < origin.Watermark.Position
+	})
+}
