@@ -61,7 +61,7 @@ type Builds interface {
 // Limits of the build orchestrator.
 const (
 	// MaxBuildIDBytes bounds the ID of a want, taint or backfill, and the name of a job or worker.
-	MaxBuildIDBytes = 100
+	MaxBuildIDBytes = 80
 	// MaxPartitionPathBytes bounds the PATH of a partition.
 	MaxPartitionPathBytes = 160
 	// MaxOutputBytes bounds an output that is stored as events.

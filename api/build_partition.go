@@ -7,7 +7,7 @@ type PartitionState string
 
 // Partition states.
 const (
-	// PartitionMissing has never been built, or its only runs were canceled.
+	// PartitionMissing has had no run, or its latest run was canceled or lacked inputs.
 	PartitionMissing  PartitionState = "missing"
 	PartitionBuilding PartitionState = "building"
 	PartitionBuilt    PartitionState = "built"

@@ -1,0 +1,159 @@
+package jobspec
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+const (
+	// MaxJobCount bounds the jobs that one realm publishes.
+	MaxJobCount = 250
+	// maxJobBytes bounds the JSON of a definition, so that MaxJobCount of them fit in one append.
+	maxJobBytes = 30 << 10
+	maxPriority = 1_000_000
+)
+
+var (
+	nameSyntax        = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	realmGlobSyntax   = regexp.MustCompile(`^[a-z0-9_*?\[\]^-]{1,100}$`)
+	environmentSyntax = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
+)
+
+// ValidateName checks the name of a job or worker. The error names field.
+func ValidateName(field, name string) error {
+	if len(name) > api.MaxBuildIDBytes || !nameSyntax.MatchString(name) {
+		return api.Errorf(api.CodeInvalidArgument, "%s %.100q must match [A-Za-z0-9][A-Za-z0-9._-]* and have at most %d bytes", field, name, api.MaxBuildIDBytes)
+	}
+	return nil
+}
+
+// ValidatePriority checks the priority of a job, want or backfill.
+func ValidatePriority(priority int) error {
+	if priority < -maxPriority || priority > maxPriority {
+		return api.Errorf(api.CodeInvalidArgument, "priority %d must be between %d and %d", priority, -maxPriority, maxPriority)
+	}
+	return nil
+}
+
+// validator keeps the first error of a definition.
+type validator struct {
+	job string
+	err error
+}
+
+func (v *validator) check(key string, err error) {
+	if err != nil && v.err == nil {
+		v.err = &FieldError{v.job, key, api.AsError(err, api.CodeInvalidArgument).Message}
+	}
+}
+
+func (v *validator) checkEach(key string, values []string, validate func(string) error) {
+	for index, value := range values {
+		v.check(fmt.Sprintf("%s.%d", key, index), validate(value))
+	}
+}
+
+// Compile validates job. Its error is a *FieldError.
+func Compile(job api.Job) (*Spec, error) {
+	v := validator{job: job.Name}
+	v.check("name", ValidateName("name", job.Name))
+	v.check("name", validateSize(job))
+	pattern, err := partition.ParsePattern(job.Partition)
+	if job.Partition == "" {
+		err = errors.New(`a pattern such as "forecast/{day}" is required`)
+	}
+	if v.check("partition", err); v.err != nil {
+		return nil, v.err
+	}
+	spec := &Spec{Job: job, Pattern: pattern}
+	v.checkProcess(job)
+	v.checkInputs(spec)
+	v.checkEach("realms", job.Realms, validateRealmGlob)
+	v.check("timeout", validateNonNegative(job.Timeout))
+	v.check("max_attempts", validateNonNegative(job.MaxAttempts))
+	v.check("retry_backoff", validateNonNegative(job.RetryBackoff))
+	v.check("max_concurrency", validateNonNegative(job.MaxConcurrency))
+	v.check("priority", ValidatePriority(job.Priority))
+	if job.Schedule != nil {
+		spec.Ticks = v.compileSchedule(*job.Schedule, pattern)
+	}
+	if v.err != nil {
+		return nil, v.err
+	}
+	return spec, nil
+}
+
+func (v *validator) checkProcess(job api.Job) {
+	if len(job.Command) == 0 || job.Command[0] == "" {
+		v.check("command", errors.New(`a program and its arguments are required, such as ["python3", "job.py"]`))
+	}
+	v.checkEach("command", job.Command, validateArgument)
+	v.checkEach("labels", job.Labels, func(label string) error { return api.ValidateText("label", label, api.MaxBuildIDBytes) })
+	for _, name := range slices.Sorted(maps.Keys(job.Env)) {
+		if !environmentSyntax.MatchString(name) || strings.HasPrefix(name, "REALMLOG_") {
+			v.check("env."+name, fmt.Errorf("name %q must match [A-Za-z_][A-Za-z0-9_]* and not start with REALMLOG_", name))
+		}
+		v.check("env."+name, validateArgument(job.Env[name]))
+	}
+}
+
+// checkInputs expands the inputs with sample values. A variable may be a bound
+// of an interval, so a template is valid if it expands for one kind of value.
+func (v *validator) checkInputs(spec *Spec) {
+	inputCount := 0
+	v.checkEach("inputs", spec.Inputs, func(template string) (err error) {
+		for _, sample := range []string{"2027-01-01T00", "2027-01-01", "2027-01", "99", "0"} {
+			values := make(map[string]string)
+			for _, name := range spec.Pattern.Variables() {
+				values[name] = sample
+			}
+			var names partition.Range
+			if names, err = parseInput(template, "realm", values); err == nil {
+				inputCount += names.Len()
+				break
+			}
+		}
+		return err
+	})
+	if inputCount > api.MaxRunInputs {
+		v.check("inputs", fmt.Errorf("they name %d partitions; the limit is %d", inputCount, api.MaxRunInputs))
+	}
+}
+
+func validateSize(job api.Job) error {
+	encoded, err := json.Marshal(job)
+	if len(encoded) > maxJobBytes {
+		return fmt.Errorf("the definition has %d bytes; the limit is %d", len(encoded), maxJobBytes)
+	}
+	return err
+}
+
+func validateArgument(argument string) error {
+	if strings.ContainsRune(argument, 0) {
+		return fmt.Errorf("%.100q contains a NUL character", argument)
+	}
+	return nil
+}
+
+func validateRealmGlob(glob string) error {
+	if _, err := path.Match(glob, ""); err != nil || !realmGlobSyntax.MatchString(glob) {
+		return fmt.Errorf(`%.100q must be a realm name or a pattern such as "site-*"`, glob)
+	}
+	return nil
+}
+
+func validateNonNegative[T int | api.Duration](value T) error {
+	if value < 0 {
+		return fmt.Errorf("%v is negative", value)
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+const maxRangeBytes = 4096
+
+var braceSyntax = regexp.MustCompile(`\{[^{}]*\}`)
+
+// Range is a sequence of names, written with brace expressions as described
+// at api.Builds. It is never materialized: At computes one name.
+type Range struct {
+	// literals has one element more than sequences, and they alternate.
+	literals  []string
+	sequences []sequence
+	count     int
+}
+
+type sequence struct {
+	count  int
+	format func(index int) string
+	isList bool
+}
+
+// ParseRange parses a range of at most maxCount REALM/PATH names, and validates them.
+func ParseRange(text string, maxCount int) (Range, error) {
+	if len(text) > maxRangeBytes {
+		return Range{}, api.Errorf(api.CodeInvalidArgument, "partition range has %d bytes; the limit is %d", len(text), maxRangeBytes)
+	}
+	result := Range{literals: []string{text}, count: 1}
+	for _, braces := range braceSyntax.FindAllString(text, -1) {
+		parsed, err := parseSequence(braces[1 : len(braces)-1])
+		if err != nil {
+			return Range{}, api.Errorf(api.CodeInvalidArgument, "%.255s in partition range %.255q %v", braces, text, err)
+		}
+		if parsed.count > maxCount/result.count {
+			return Range{}, api.Errorf(api.CodeInvalidArgument, "partition range %.255q names more than %d partitions", text, maxCount)
+		}
+		last := len(result.literals) - 1
+		before, after, _ := strings.Cut(result.literals[last], braces)
+		result.literals = append(result.literals[:last], before, after)
+		result.sequences = append(result.sequences, parsed)
+		result.count *= parsed.count
+	}
+	if err := result.validateNames(result.literals[0], 0); err != nil {
+		return Range{}, err
+	}
+	return result, nil
+}
+
+// validateNames validates the names that start with prefix. The values of an
+// interval differ only in digits, so its last and longest value stands for all.
+func (r Range) validateNames(prefix string, depth int) error {
+	if depth == len(r.sequences) {
+		return Validate(prefix)
+	}
+	current := r.sequences[depth]
+	first := current.count - 1
+	if current.isList {
+		first = 0
+	}
+	for index := first; index < current.count; index++ {
+		if err := r.validateNames(prefix+current.format(index)+r.literals[depth+1], depth+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Len returns the count of names.
+func (r Range) Len() int { return r.count }
+
+// At returns the name at index. The last brace expression varies fastest.
+func (r Range) At(index int) string {
+	name := r.literals[len(r.sequences)]
+	for depth := len(r.sequences) - 1; depth >= 0; depth-- {
+		current := r.sequences[depth]
+		name = r.literals[depth] + current.format(index%current.count) + name
+		index /= current.count
+	}
+	return name
+}
+
+func parseSequence(text string) (sequence, error) {
+	if strings.Contains(text, ",") {
+		values := strings.Split(text, ",")
+		return sequence{count: len(values), format: func(index int) string { return values[index] }, isList: true}, nil
+	}
+	first, last, _ := strings.Cut(text, "..")
+	interval, valid := parseIntegerInterval(first, last)
+	if !valid {
+		interval, valid = parseTimeInterval(first, last)
+	}
+	if !valid {
+		return sequence{}, errors.New("must be a list such as {a,b}, or an interval of numbers, months, days or hours such as {00..23} or {2027-01-01T00..2027-01-07T23}")
+	}
+	if interval.count < 1 {
+		return sequence{}, errors.New("ends before it starts")
+	}
+	return interval, nil
+}
+
+// parseIntegerInterval pads values with zeros to the width of firstText.
+func parseIntegerInterval(firstText, lastText string) (sequence, bool) {
+	first, firstErr := strconv.ParseUint(firstText, 10, 62)
+	last, lastErr := strconv.ParseUint(lastText, 10, 62)
+	return sequence{
+		count:  int(last) - int(first) + 1,
+		format: func(index int) string { return fmt.Sprintf("%0*d", len(firstText), int(first)+index) },
+	}, firstErr == nil && lastErr == nil
+}
+
+// timeUnits are the units of time intervals. A month has no fixed count of seconds.
+var timeUnits = []struct {
+	layout  string
+	seconds int64
+}{{"2006-01", 0}, {time.DateOnly, 86400}, {"2006-01-02T15", 3600}, {"2006-01-02T15:04", 60}}
+
+func parseTimeInterval(firstText, lastText string) (sequence, bool) {
+	for _, unit := range timeUnits {
+		first, firstErr := time.Parse(unit.layout, firstText)
+		last, lastErr := time.Parse(unit.layout, lastText)
+		if firstErr != nil || lastErr != nil {
+			continue
+		}
+		if unit.seconds == 0 {
+			return sequence{
+				count:  12*(last.Year()-first.Year()) + int(last.Month()-first.Month()) + 1,
+				format: func(index int) string { return first.AddDate(0, index, 0).Format(unit.layout) },
+			}, true
+		}
+		return sequence{
+			count: int((last.Unix()-first.Unix())/unit.seconds) + 1,
+			format: func(index int) string {
+				return time.Unix(first.Unix()+int64(index)*unit.seconds, 0).UTC().Format(unit.layout)
+			},
+		}, true
+	}
+	return sequence{}, false
+}
