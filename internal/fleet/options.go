@@ -1,0 +1,174 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/node"
+)
+
+// HQ is the name of the headquarters realm.
+const HQ = "hq"
+
+// Limits of a fleet.
+const (
+	MaxSiteCount       = 999
+	MaxRealmNodeCount  = 9
+	MaxWorkerCount     = 100
+	DefaultWorkerSlots = 10
+)
+
+// Shape is the size of a fleet.
+type Shape struct {
+	// Sites is the count of site realms, and Nodes the count of nodes that each is founded with.
+	Sites int `json:"sites"`
+	Nodes int `json:"nodes"`
+	// HQNodes is 0 for a fleet without headquarters.
+	HQNodes int `json:"hq_nodes"`
+	// Workers is the count of workers per realm.
+	Workers int `json:"workers"`
+}
+
+// Options describes a fleet.
+type Options struct {
+	Shape
+	// Executable is the path of the realmlog binary.
+	Executable string
+	// Directory holds the fleet's layout, configurations, logs and data. An existing fleet resumes.
+	Directory string
+	// WorkerSlots, HeartbeatInterval and LeaseTimeout select their defaults if 0.
+	WorkerSlots       int
+	HeartbeatInterval time.Duration
+	LeaseTimeout      time.Duration
+	// ProxyPeers gives each node and worker proxies of its own, so that it can
+	// be separated from its peers, its realm or the uplink.
+	ProxyPeers bool
+	// SpareNodes is the count of further nodes per realm that are configured
+	// but not started, for membership changes.
+	SpareNodes int
+	// Mirrors lists, by site, the other sites that it mirrors through headquarters.
+	Mirrors     map[string][]string
+	DirectLinks []DirectLink
+	// NodeCores and HQNodeCores are the GOMAXPROCS of site and headquarters
+	// nodes; 0 derives it from the size of the fleet.
+	NodeCores, HQNodeCores int
+	// Environment has additional NAME=VALUE entries for all processes.
+	Environment []string
+	// ConfigureNode, if set, edits each node's configuration before it is written.
+	ConfigureNode func(config *node.Config)
+	// ExternalHQ are the link addresses of a headquarters outside the fleet. It requires HQNodes to be 0.
+	ExternalHQ []string
+	// SiteNumberOffset is added to the numbers in site names, for fleets that share an ExternalHQ.
+	SiteNumberOffset int
+}
+
+// DirectLink is a link between two sites that does not pass through headquarters.
+type DirectLink struct {
+	// From dials To, and each mirrors the other.
+	From, To string
+	// Mirrors are further realms that From mirrors through To.
+	Mirrors []string
+}
+
+// Name returns the name of the link in the control API.
+func (d DirectLink) Name() string { return d.From + ":" + d.To }
+
+// FormatSiteName returns the name of the site with the given number, from 1.
+func FormatSiteName(siteNumber int) string { return fmt.Sprintf("site-%02d", siteNumber) }
+
+// FormatNodeName returns the name of the node of realm with the given number, from 1.
+func FormatNodeName(realm string, nodeNumber int) string {
+	return fmt.Sprintf("%s-%d", realm, nodeNumber)
+}
+
+func (o *Options) listSiteNames() (names []string) {
+	for index := range o.Sites {
+		names = append(names, FormatSiteName(o.SiteNumberOffset+index+1))
+	}
+	return names
+}
+
+func (o *Options) hasHQ() bool { return o.HQNodes > 0 || len(o.ExternalHQ) > 0 }
+
+func (o *Options) countNodes() int { return o.Sites*o.Nodes + o.HQNodes }
+
+// selectCoreCount returns the GOMAXPROCS of a node of realm. With the Go
+// default, each of many processes would keep threads and caches for every core.
+func (o *Options) selectCoreCount(realm string) int {
+	hostCores := runtime.GOMAXPROCS(0)
+	share := min(max(2*hostCores/o.countNodes(), 2), 8)
+	if realm == HQ {
+		return cmp.Or(o.HQNodeCores, max(share, min(hostCores/4, 8)))
+	}
+	return cmp.Or(o.NodeCores, share)
+}
+
+func (o *Options) validate() error {
+	for _, field := range []struct {
+		name                    string
+		value, minimum, maximum int
+	}{
+		{"sites", o.Sites, 0, MaxSiteCount},
+		{"nodes", o.Nodes, min(o.Sites, 1), MaxRealmNodeCount},
+		{"hq-nodes", o.HQNodes, 1 - min(o.Sites, 1), MaxRealmNodeCount},
+		{"spare-nodes", o.SpareNodes, 0, MaxRealmNodeCount},
+		{"workers", o.Workers, 0, MaxWorkerCount},
+		{"worker-slots", o.WorkerSlots, 0, 10_000},
+	} {
+		if field.value < field.minimum || field.value > field.maximum {
+			return api.Errorf(api.CodeInvalidArgument, "%s %d must be between %d and %d", field.name, field.value, field.minimum, field.maximum)
+		}
+	}
+	if o.HeartbeatInterval < 0 || o.LeaseTimeout != 0 && o.LeaseTimeout <= o.HeartbeatInterval {
+		return api.Errorf(api.CodeInvalidArgument, "heartbeat-interval %v must be positive and shorter than lease-timeout %v", o.HeartbeatInterval, o.LeaseTimeout)
+	}
+	if err := o.validateTopology(); err != nil {
+		return err
+	}
+	return o.checkOpenFileLimit()
+}
+
+func (o *Options) validateTopology() error {
+	var linkNames []string
+	sites := o.listSiteNames()
+	isSitePair := func(first, second string) bool {
+		return first != second && slices.Contains(sites, first) && slices.Contains(sites, second)
+	}
+	for site, origins := range o.Mirrors {
+		for _, origin := range origins {
+			if !isSitePair(site, origin) || !o.hasHQ() {
+				return api.Errorf(api.CodeInvalidArgument, "mirror %s:%s must name two of the %d sites of a fleet with headquarters", site, origin, o.Sites)
+			}
+		}
+	}
+	for _, link := range o.DirectLinks {
+		if !isSitePair(link.From, link.To) || slices.Contains(linkNames, link.Name()) {
+			return api.Errorf(api.CodeInvalidArgument, "direct link %s must name two of the %d sites and appear once", link.Name(), o.Sites)
+		}
+		linkNames = append(linkNames, link.Name())
+	}
+	return nil
+}
+
+// checkOpenFileLimit refuses a fleet whose port reservations, process handles and proxy sockets do not fit.
+func (o *Options) checkOpenFileLimit() error {
+	filesPerNode, filesPerWorker := 12, 1
+	if o.ProxyPeers {
+		realmSize := max(o.Nodes, o.HQNodes)
+		filesPerNode, filesPerWorker = filesPerNode+6*realmSize, filesPerWorker+3*realmSize
+	}
+	required := o.countNodes()*filesPerNode + (o.Sites+1)*o.Workers*filesPerWorker
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	if uint64(required) > limit.Cur {
+		return api.Errorf(api.CodeInvalidArgument, "a fleet of %d nodes needs about %d open files, but the limit is %d; raise it with ulimit -n or start fewer sites", o.countNodes(), required, limit.Cur)
+	}
+	return nil
+}

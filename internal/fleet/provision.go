@@ -1,0 +1,255 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
+	"github.com/kolvana/realmlog/internal/node"
+)
+
+// Subdirectories of Options.Directory.
+const (
+	configDirectoryName = "config"
+	dataDirectoryName   = "data"
+	logDirectoryName    = "logs"
+	workDirectoryName   = "work"
+)
+
+const workerCoreCount = 2
+
+// uplink is a link that a realm dials.
+type uplink struct {
+	name    string
+	link    *linkproxy.Link
+	realm   string
+	targets []string
+	mirrors []string
+	// routes has the proxy addresses for targets by node name, or under "" if all nodes share them.
+	routes map[string][]string
+}
+
+// provisioner creates the ports, proxies, configuration files and process
+// definitions of realms. It starts no process. Fleet.mutex guards it.
+type provisioner struct {
+	options  *Options
+	layout   layout
+	reserver *portReserver
+	// namedLinks has the uplinks by site, the direct links by FROM:TO and the workers' links by worker.
+	namedLinks map[string]*linkproxy.Link
+	allLinks   []*linkproxy.Link
+}
+
+func (p *provisioner) createLink() *linkproxy.Link {
+	link := linkproxy.New()
+	p.allLinks = append(p.allLinks, link)
+	return link
+}
+
+// provisionRealms assigns all ports first, because realms refer to each other's link addresses.
+func (p *provisioner) provisionRealms(names []string) ([]*Realm, error) {
+	var realms []*Realm
+	for _, name := range names {
+		realm := &Realm{Name: name, founderCount: p.options.Nodes}
+		realm.acceptsLinks = slices.ContainsFunc(p.options.DirectLinks, func(link DirectLink) bool { return link.To == name })
+		if name == HQ {
+			realm.founderCount, realm.acceptsLinks = p.options.HQNodes, true
+		}
+		if p.options.ProxyPeers {
+			realm.peerLinks = map[NodePair]*linkproxy.Link{}
+		}
+		if err := p.layout.assignPorts(name, realm.founderCount+p.options.SpareNodes, realm.acceptsLinks, p.reserver); err != nil {
+			return nil, err
+		}
+		realms = append(realms, realm)
+	}
+	for _, realm := range realms {
+		p.provisionUplinks(realm)
+		if err := p.provisionNodes(realm); err != nil {
+			return nil, err
+		}
+		if err := p.provisionWorkers(realm); err != nil {
+			return nil, err
+		}
+	}
+	return realms, p.layout.write(p.options.Directory)
+}
+
+func (p *provisioner) provisionUplinks(realm *Realm) {
+	addUplink := func(linkName, remoteRealm string, mirrors []string) {
+		targets := p.layout.listLinkAddresses(remoteRealm)
+		if len(targets) == 0 {
+			targets = p.options.ExternalHQ
+		}
+		link := p.createLink()
+		p.namedLinks[linkName] = link
+		realm.uplinks = append(realm.uplinks, &uplink{name: linkName, link: link, realm: remoteRealm, targets: targets, mirrors: mirrors, routes: map[string][]string{}})
+	}
+	if realm.Name != HQ && p.options.hasHQ() {
+		addUplink(realm.Name, HQ, p.options.Mirrors[realm.Name])
+	}
+	for _, link := range p.options.DirectLinks {
+		if link.From == realm.Name {
+			addUplink(link.Name(), link.To, link.Mirrors)
+		}
+	}
+}
+
+func (p *provisioner) provisionNodes(realm *Realm) error {
+	members := p.layout.listMembers(realm.Name)
+	for index := range members {
+		config, err := p.buildNodeConfig(realm, members, index)
+		if err != nil {
+			return err
+		}
+		data, err := yaml.Marshal(config)
+		if err != nil {
+			return err
+		}
+		newNode := p.defineNode(config, members[index])
+		if err := os.WriteFile(newNode.ConfigPath, data, 0o600); err != nil {
+			return err
+		}
+		if index < realm.founderCount {
+			realm.Nodes = append(realm.Nodes, newNode)
+		} else {
+			realm.SpareNodes = append(realm.SpareNodes, newNode)
+		}
+	}
+	return nil
+}
+
+func (p *provisioner) defineNode(config node.Config, member api.Member) *Node {
+	configPath := filepath.Join(p.options.Directory, configDirectoryName, member.Name+".yaml")
+	newNode := &Node{
+		Process:       p.defineProcess(config.Realm, member.Name, p.options.selectCoreCount(config.Realm), "serve", "--config", configPath, "--fault-injection"),
+		HTTPAddress:   member.HTTPAddress,
+		GRPCAddress:   member.GRPCAddress,
+		PeerAddress:   member.PeerAddress,
+		DataDirectory: config.DataDirectory,
+		ConfigPath:    configPath,
+		httpClient:    newDirectHTTPClient(),
+		faults:        map[string]any{},
+	}
+	// applyFaults fails only if the process exits, and its next start applies them.
+	newNode.onRunning = func(ctx context.Context) { _ = newNode.applyFaults(ctx) }
+	return newNode
+}
+
+func (p *provisioner) buildNodeConfig(realm *Realm, members []api.Member, index int) (config node.Config, err error) {
+	name := members[index].Name
+	config = node.Config{
+		Realm:         realm.Name,
+		Node:          name,
+		DataDirectory: filepath.Join(p.options.Directory, dataDirectoryName, name),
+		Members:       slices.Clone(members[:max(realm.founderCount, index+1)]),
+		Builds:        node.Builds{HeartbeatInterval: p.options.HeartbeatInterval, LeaseTimeout: p.options.LeaseTimeout},
+	}
+	if realm.Name != HQ && p.options.hasHQ() {
+		config.Builds.TrustedRealms = []string{HQ}
+	}
+	if realm.acceptsLinks {
+		config.Listen.Link = p.layout.listLinkAddresses(realm.Name)[index]
+	}
+	if realm.acceptsLinks || len(realm.uplinks) > 1 {
+		config.Relays = NewOpenRelays()
+	}
+	if config.Uplinks, err = p.routeUplinks(realm, name); err != nil {
+		return config, err
+	}
+	if config.PeerRoutes, err = p.routePeers(realm, name, members); err != nil {
+		return config, err
+	}
+	if p.options.ConfigureNode != nil {
+		p.options.ConfigureNode(&config)
+	}
+	return config, nil
+}
+
+// NewOpenRelays returns relay rules that let every connected realm read and append to every other.
+func NewOpenRelays() []node.Relay {
+	return []node.Relay{{Realms: []string{"*"}, Read: []string{"*"}, Append: []string{"*"}}}
+}
+
+func (p *provisioner) routeUplinks(realm *Realm, nodeName string) (uplinks []node.Uplink, err error) {
+	if !p.options.ProxyPeers {
+		nodeName = ""
+	}
+	for _, uplink := range realm.uplinks {
+		if uplink.routes[nodeName] == nil {
+			if uplink.routes[nodeName], err = addRoutes(uplink.link, nodeName, uplink.targets); err != nil {
+				return nil, err
+			}
+		}
+		uplinks = append(uplinks, node.Uplink{Realm: uplink.realm, Addresses: slices.Clone(uplink.routes[nodeName]), Mirrors: slices.Clone(uplink.mirrors)})
+	}
+	return uplinks, nil
+}
+
+func (p *provisioner) routePeers(realm *Realm, nodeName string, members []api.Member) (routes map[string]string, err error) {
+	routes = map[string]string{}
+	for _, peer := range members {
+		if !p.options.ProxyPeers || peer.Name == nodeName {
+			continue
+		}
+		link := p.createLink()
+		realm.peerLinks[NodePair{nodeName, peer.Name}] = link
+		if routes[peer.Name], err = link.AddRoute(nodeName, peer.PeerAddress); err != nil {
+			return nil, err
+		}
+	}
+	return routes, nil
+}
+
+func addRoutes(link *linkproxy.Link, nodeName string, targets []string) (addresses []string, err error) {
+	addresses = make([]string, len(targets))
+	for index, target := range targets {
+		if addresses[index], err = link.AddRoute(nodeName, target); err != nil {
+			return nil, err
+		}
+	}
+	return addresses, nil
+}
+
+func (p *provisioner) provisionWorkers(realm *Realm) (err error) {
+	for index := range p.options.Workers {
+		name := fmt.Sprintf("%s-worker-%d", realm.Name, index+1)
+		worker := &Worker{Process: p.defineProcess(realm.Name, name, workerCoreCount, "worker", "--name", name,
+			"--slots", strconv.Itoa(cmp.Or(p.options.WorkerSlots, DefaultWorkerSlots)),
+			"--work-dir", filepath.Join(p.options.Directory, workDirectoryName, name))}
+		endpoints := realm.Endpoints()
+		if p.options.ProxyPeers {
+			worker.Link = p.createLink()
+			p.namedLinks[name] = worker.Link
+			// Discovery would return the nodes' own addresses, which bypass the link.
+			worker.environment = append(worker.environment, "REALMLOG_NO_DISCOVERY=1")
+			if endpoints, err = addRoutes(worker.Link, name, endpoints); err != nil {
+				return err
+			}
+		}
+		worker.arguments = append(worker.arguments, "--endpoint", strings.Join(endpoints, ","))
+		realm.Workers = append(realm.Workers, worker)
+	}
+	return nil
+}
+
+func (p *provisioner) defineProcess(realm, name string, coreCount int, arguments ...string) *Process {
+	inherited := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "REALMLOG_") })
+	return &Process{
+		Name:        name,
+		Realm:       realm,
+		LogPath:     filepath.Join(p.options.Directory, logDirectoryName, name+".log"),
+		executable:  p.options.Executable,
+		arguments:   arguments,
+		environment: slices.Concat(inherited, []string{"GOMAXPROCS=" + strconv.Itoa(coreCount)}, p.options.Environment),
+	}
+}

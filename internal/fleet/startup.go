@@ -1,0 +1,124 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// Start runs all nodes, founds the realms that have never been founded, and runs
+// the workers. It returns once every node has been ready and has seen each of
+// its links connected, or when a node exits by itself. The parameter ctx covers the start only.
+func (f *Fleet) Start(ctx context.Context) error {
+	if err := f.startRealms(ctx, f.Realms()); err != nil {
+		return err
+	}
+	f.isReady.Store(true)
+	return nil
+}
+
+func (f *Fleet) startRealms(ctx context.Context, realms []*Realm) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, realm := range realms {
+		group.Go(func() error { return f.startRealm(groupContext, realm) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return f.waitForUplinks(ctx, realms)
+}
+
+func (f *Fleet) startRealm(ctx context.Context, realm *Realm) error {
+	for _, node := range realm.Nodes {
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	for _, node := range realm.SpareNodes {
+		if err := node.startIfUsed(); err != nil {
+			return err
+		}
+	}
+	if err := f.foundRealmOnce(ctx, realm); err != nil {
+		return err
+	}
+	for _, worker := range realm.Workers {
+		if err := worker.Start(); err != nil {
+			return err
+		}
+	}
+	for _, node := range realm.Nodes {
+		if err := node.WaitForStatus(ctx, CheckReady); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// foundRealmOnce leaves a realm alone that has been founded before, even if all
+// its data is gone: founding it again would fork its history.
+func (f *Fleet) foundRealmOnce(ctx context.Context, realm *Realm) error {
+	f.mutex.Lock()
+	isFounded := f.provisioner.layout.Founded[realm.Name]
+	f.mutex.Unlock()
+	if isFounded {
+		return nil
+	}
+	if err := realm.found(ctx, f.options.Executable); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.provisioner.layout.Founded[realm.Name] = true
+	return f.provisioner.layout.write(f.options.Directory)
+}
+
+// waitForUplinks waits until the active nodes at both ends have seen each uplink of realms connected.
+func (f *Fleet) waitForUplinks(ctx context.Context, realms []*Realm) error {
+	neighbors := map[string][]string{}
+	for _, realm := range realms {
+		for _, uplink := range realm.uplinks {
+			neighbors[realm.Name] = append(neighbors[realm.Name], uplink.realm)
+			neighbors[uplink.realm] = append(neighbors[uplink.realm], realm.Name)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, node := range f.Nodes() {
+		if pending := slices.Clone(neighbors[node.Realm]); len(pending) > 0 && node.IsActive() {
+			group.Go(func() error { return waitForNeighbors(ctx, node, pending) })
+		}
+	}
+	return group.Wait()
+}
+
+func waitForNeighbors(ctx context.Context, node *Node, pending []string) error {
+	return node.WaitForStatus(ctx, func(status api.Status) error {
+		pending = slices.DeleteFunc(pending, func(realm string) bool {
+			return FindLinkStatus(status, realm).Connected && FindMirrorStatus(status, realm).Position > 0 || FindMirrorStatus(status, realm).Fork != ""
+		})
+		if len(pending) > 0 {
+			return fmt.Errorf("node %s does not yet mirror %v over a connected link", node.Name, pending)
+		}
+		return nil
+	})
+}
+
+// FindLinkStatus returns the entry of status for the link to realm, or the zero value.
+func FindLinkStatus(status api.Status, realm string) api.LinkStatus {
+	if index := slices.IndexFunc(status.Links, func(link api.LinkStatus) bool { return link.Realm == realm }); index >= 0 {
+		return status.Links[index]
+	}
+	return api.LinkStatus{}
+}
+
+// FindMirrorStatus returns the entry of status for the mirror of realm, or the zero value.
+func FindMirrorStatus(status api.Status, realm string) api.MirrorStatus {
+	if index := slices.IndexFunc(status.Mirrors, func(mirror api.MirrorStatus) bool { return mirror.Realm == realm }); index >= 0 {
+		return status.Mirrors[index]
+	}
+	return api.MirrorStatus{}
+}
