@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 	})
 	addClientFlags(root)
 	root.AddCommand(
+		newDevCommand(),
 		newVersionCommand(),
 	)
 	return root

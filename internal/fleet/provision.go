@@ -242,14 +242,18 @@ func (p *provisioner) provisionWorkers(realm *Realm) (err error) {
 	return nil
 }
 
+// ListInheritedEnvironment returns the environment without the REALMLOG_ variables, which may refer to another fleet.
+func ListInheritedEnvironment() []string {
+	return slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "REALMLOG_") })
+}
+
 func (p *provisioner) defineProcess(realm, name string, coreCount int, arguments ...string) *Process {
-	inherited := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "REALMLOG_") })
 	return &Process{
 		Name:        name,
 		Realm:       realm,
 		LogPath:     filepath.Join(p.options.Directory, logDirectoryName, name+".log"),
 		executable:  p.options.Executable,
 		arguments:   arguments,
-		environment: slices.Concat(inherited, []string{"GOMAXPROCS=" + strconv.Itoa(coreCount)}, p.options.Environment),
+		environment: slices.Concat(ListInheritedEnvironment(), []string{"GOMAXPROCS=" + strconv.Itoa(coreCount)}, p.options.Environment),
 	}
 }

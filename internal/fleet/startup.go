@@ -122,3 +122,11 @@ func FindMirrorStatus(status api.Status, realm string) api.MirrorStatus {
 	}
 	return api.MirrorStatus{}
 }
+
+// FindReadablePosition returns the last position of origin, the node's own realm or a mirror, in status.
+func FindReadablePosition(status api.Status, origin string) api.Position {
+	if origin == status.Realm {
+		return status.Position
+	}
+	return FindMirrorStatus(status, origin).Position
+}

@@ -1,0 +1,97 @@
+package harness
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+var buildBinaryOnce = sync.OnceValues(buildBinary)
+
+// BuildBinary returns the path of a realmlog binary built from the checkout,
+// with the race detector if the test has it. Test packages share the result.
+func BuildBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildBinaryOnce()
+	require.NoError(t, err)
+	return path
+}
+
+// IsRaceEnabled reports whether the test, and so every process that it starts, has the race detector.
+func IsRaceEnabled() bool {
+	info, found := debug.ReadBuildInfo()
+	return found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+func buildBinary() (string, error) {
+	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/kolvana/realmlog").Output()
+	if err != nil {
+		return "", fmt.Errorf("locate the module: %w", err)
+	}
+	moduleDirectory := strings.TrimSpace(string(output))
+	registerSourcesWithTestCache(moduleDirectory)
+	checkoutHash := sha256.Sum256([]byte(moduleDirectory))
+	directory, err := createSharedDirectory(fmt.Sprintf("%x-race-%t", checkoutHash[:6], IsRaceEnabled()))
+	if err != nil {
+		return "", err
+	}
+	lock, err := acquireAnyLock(context.Background(), directory, 1)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	// The go command leaves an up-to-date output file in place.
+	path := filepath.Join(directory, "realmlog")
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-o", path, "./cmd/realmlog")
+	build.Dir = moduleDirectory
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return path, nil
+}
+
+// registerSourcesWithTestCache lists the source directories. The go command
+// records what a test reads, and so discards a cached result when the binary's sources change.
+func registerSourcesWithTestCache(moduleDirectory string) {
+	for _, name := range []string{"api", "client", "cmd", "examples", "internal", "go.sum"} {
+		_ = filepath.WalkDir(filepath.Join(moduleDirectory, name), func(string, fs.DirEntry, error) error { return nil })
+	}
+}
+
+// createSharedDirectory returns a directory that all test processes of this user share.
+func createSharedDirectory(name string) (string, error) {
+	root, err := os.UserCacheDir()
+	if err != nil {
+		root = os.TempDir()
+	}
+	directory := filepath.Join(root, "realmlog-test", name)
+	return directory, os.MkdirAll(directory, 0o700)
+}
+
+// acquireAnyLock waits for one of lockCount file locks in directory. The exit of the process releases it.
+func acquireAnyLock(ctx context.Context, directory string, lockCount int) (lock io.Closer, err error) {
+	err = fleet.Poll(ctx, func() (err error) {
+		for index := range lockCount {
+			if lock, err = new(vfs.OS).Lock(filepath.Join(directory, fmt.Sprintf("%d.lock", index))); err == nil {
+				return nil
+			}
+		}
+		return err
+	})
+	return lock, err
+}
