@@ -77,7 +77,8 @@ func streamEvents(ctx context.Context, store Store, request ReadEventsRequest) i
 			if !yield(page, err) || err != nil {
 				return
 			}
-			request.After = page.Cursor
+			// Live events are committed and arrive in order, so they need no majority round trip.
+			request.After, request.Stale = page.Cursor, request.Stale || page.End
 		}
 		yield(EventPage{}, ctx.Err())
 	}
@@ -130,7 +131,7 @@ func (r *ReadStreamRequest) advance(page StreamPage) bool {
 		r.From = lastRead - 1
 		return lastRead > 0
 	}
-	r.From = lastRead + 1
+	r.From, r.Stale = lastRead+1, r.Stale || lastRead == page.LastVersion
 	return lastRead < page.LastVersion || r.Wait && !page.Sealed
 }
 

@@ -1,0 +1,188 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/wire"
+)
+
+const (
+	// surveyTimeout bounds the wait for the first answer of a survey.
+	surveyTimeout = 5 * time.Second
+	// minProbeTimeout is added to twice the measured round trip to decide that an answer is late.
+	minProbeTimeout = 100 * time.Millisecond
+)
+
+// nodeSet holds the connections to a realm's nodes. Only the router's goroutine uses it.
+type nodeSet struct {
+	dialer           dialer
+	endpoints        []string
+	disableDiscovery bool
+	nodes            map[string]*node
+	// discovered has the gRPC addresses that nodes have reported.
+	discovered []string
+	// realm is that of the first answer. Nodes of other realms are never used.
+	realm     string
+	roundTrip time.Duration
+}
+
+// answer is the result of probing a node.
+type answer struct {
+	node   *node
+	status api.Status
+	// isHTTP is true if the node's address is an HTTP port, which only serves for discovery.
+	isHTTP bool
+	err    error
+}
+
+func (a answer) isLeader() bool { return a.status.State == api.StateLeader }
+
+func (a answer) isReady() bool { return a.status.Ready && a.status.Leader != "" }
+
+// compareAnswers orders nodes by how well they can serve calls.
+func compareAnswers(a, b answer) int {
+	rank := func(condition bool) int {
+		if condition {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(
+		rank(a.isReady() || a.isLeader())-rank(b.isReady() || b.isLeader()),
+		cmp.Compare(a.status.Term, b.status.Term),
+		rank(a.isLeader())-rank(b.isLeader()),
+	)
+}
+
+func newNodeSet(config Config) (*nodeSet, error) {
+	endpoints, dialer, err := parseEndpoints(config)
+	if err != nil {
+		return nil, err
+	}
+	return &nodeSet{dialer: dialer, endpoints: endpoints, disableDiscovery: config.DisableDiscovery, nodes: map[string]*node{}}, nil
+}
+
+func (s *nodeSet) close() {
+	for _, node := range s.nodes {
+		_ = node.connection.Close()
+	}
+}
+
+// confirmLeader reports whether node promptly answers that it is the leader.
+func (s *nodeSet) confirmLeader(ctx context.Context, node *node) bool {
+	ctx, cancel := context.WithTimeout(ctx, minProbeTimeout+2*s.roundTrip)
+	defer cancel()
+	startedAt := time.Now()
+	answer := node.probe(ctx)
+	if answer.err == nil {
+		s.roundTrip = time.Since(startedAt)
+	}
+	return answer.isLeader() && s.learnFrom(answer) == nil
+}
+
+// survey probes every node concurrently and returns the best one. It ends when a
+// majority has answered and the best is the leader, or soon after the first answer.
+func (s *nodeSet) survey(ctx context.Context) (answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var (
+		startedAt        = time.Now()
+		probed           = map[string]bool{}
+		answers          = make(chan answer)
+		usable, failures []answer
+	)
+	for pendingCount := s.startProbes(ctx, probed, answers); pendingCount > 0; pendingCount-- {
+		next := <-answers
+		if next.err == nil {
+			next.err = s.learnFrom(next)
+			pendingCount += s.startProbes(ctx, probed, answers)
+		}
+		if next.err != nil {
+			failures = append(failures, next)
+			continue
+		}
+		if next.isHTTP {
+			continue
+		}
+		if usable = append(usable, next); len(usable) == 1 {
+			s.roundTrip = time.Since(startedAt)
+			defer time.AfterFunc(minProbeTimeout+2*s.roundTrip, cancel).Stop()
+		}
+		if best := slices.MaxFunc(usable, compareAnswers); best.isLeader() && len(usable) > len(best.status.Members)/2 {
+			cancel()
+		}
+	}
+	if len(usable) == 0 {
+		return answer{}, explainFailures(failures)
+	}
+	return slices.MaxFunc(usable, compareAnswers), nil
+}
+
+// startProbes probes the known addresses that are not in probed, and returns their count.
+func (s *nodeSet) startProbes(ctx context.Context, probed map[string]bool, answers chan<- answer) int {
+	count := 0
+	for _, address := range slices.Concat(s.endpoints, s.discovered) {
+		if probed[address] {
+			continue
+		}
+		probed[address] = true
+		count++
+		target, err := s.getNode(address)
+		go func() {
+			if err != nil {
+				answers <- answer{node: &node{address: address}, err: err}
+			} else {
+				answers <- target.probe(ctx)
+			}
+		}()
+	}
+	return count
+}
+
+func (s *nodeSet) getNode(address string) (*node, error) {
+	if s.nodes[address] == nil {
+		node, err := newNode(address, s.dialer, slices.Contains(s.endpoints, address))
+		if err != nil {
+			return nil, err
+		}
+		s.nodes[address] = node
+	}
+	return s.nodes[address], nil
+}
+
+// learnFrom records the realm and the member addresses in a successful answer.
+func (s *nodeSet) learnFrom(answer answer) error {
+	if s.realm = cmp.Or(s.realm, answer.status.Realm); answer.status.Realm != s.realm {
+		return api.Errorf(api.CodeInvalidArgument, "node %q belongs to realm %q, not %q", answer.status.Node, answer.status.Realm, s.realm)
+	}
+	if answer.isLeader() && !s.disableDiscovery {
+		s.discovered = nil
+	}
+	for _, member := range answer.status.Members {
+		isAllowed := !s.disableDiscovery || answer.isHTTP && member.Name == answer.status.Node
+		if isAllowed && member.GRPCAddress != "" && !slices.Contains(s.discovered, member.GRPCAddress) {
+			s.discovered = append(s.discovered, member.GRPCAddress)
+		}
+	}
+	return nil
+}
+
+// explainFailures returns a node's own error, such as unauthenticated, or else each address with its failure.
+func explainFailures(failures []answer) error {
+	var reasons []string
+	for _, failure := range failures {
+		if refusal := wire.FromStatusError(failure.err); refusal != nil {
+			return refusal
+		}
+		reasons = append(reasons, failure.node.address+": "+status.Convert(failure.err).Message())
+	}
+	slices.Sort(reasons)
+	return api.Errorf(api.CodeUnavailable, "no node answers: %s", strings.Join(reasons, "; "))
+}

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/wire"
+)
+
+// Bounds of the jittered exponential backoff between attempts.
+const (
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
+)
+
+// callKind says what a call may do after an attempt with an unknown outcome.
+type callKind int
+
+const (
+	// readCall has no effect, so its outcome is never unknown.
+	readCall callKind = iota
+	// idempotentWrite is repeated.
+	idempotentWrite
+	// singleWrite is not repeated.
+	singleWrite
+)
+
+// retrier decides about the attempts of one call.
+type retrier struct {
+	client   *Client
+	kind     callKind
+	deadline time.Time
+	delay    time.Duration
+	// mayCommit is set once an attempt has had an unknown outcome.
+	mayCommit bool
+}
+
+// awaitRetry records that an attempt on failed, which may be nil, returned err.
+// It reports whether to try again, after a backoff that a change of node ends early.
+func (r *retrier) awaitRetry(ctx context.Context, failed *session, err error) bool {
+	isUnknown := api.CodeOf(err) == api.CodeOutcomeUnknown
+	r.mayCommit = r.mayCommit || isUnknown
+	if retriable := api.IsTransient(err) || isUnknown && r.kind != singleWrite; !retriable {
+		return false
+	}
+	if r.deadline.IsZero() {
+		r.deadline = time.Now().Add(r.client.retryTimeout)
+	}
+	if !time.Now().Before(r.deadline) {
+		return false
+	}
+	r.delay = min(max(2*r.delay, minRetryDelay), maxRetryDelay)
+	r.client.router.awaitReplacement(ctx, failed, r.delay/2+rand.N(r.delay/2))
+	return ctx.Err() == nil
+}
+
+// finish returns the error of a call whose last attempt returned err. It is
+// never a refusal while an earlier attempt may commit.
+func (r *retrier) finish(ctx context.Context, err error) error {
+	if r.mayCommit && api.CodeOf(err) != api.CodeOutcomeUnknown {
+		err = api.Errorf(api.CodeOutcomeUnknown, "an earlier attempt may have taken effect; the last one returned %v", err)
+	}
+	if ctx.Err() != nil && !errors.Is(err, ctx.Err()) {
+		return fmt.Errorf("%w (%w)", err, ctx.Err())
+	}
+	return err
+}
+
+// invoke makes a unary call with retries.
+func (c *Client) invoke(ctx context.Context, kind callKind, method string, request, reply proto.Message) error {
+	encoded, err := encodeRequest(request)
+	if err != nil {
+		return err
+	}
+	retry := retrier{client: c, kind: kind}
+	for {
+		session, err := c.router.acquireSession(ctx)
+		if err == nil {
+			startedAt := time.Now()
+			if err = session.invoke(ctx, kind, method, encoded, reply); err == nil {
+				return nil
+			}
+			if kind == readCall && time.Since(startedAt) > maxSilence+2*idleProbeInterval {
+				// Only a healthy node holds a call this long: a waiting read. This failure is a new one.
+				retry.deadline = time.Time{}
+			}
+		}
+		if !retry.awaitRetry(ctx, session, err) {
+			return retry.finish(ctx, err)
+		}
+	}
+}
+
+// encodeRequest refuses what gRPC would report like a transport failure.
+func encodeRequest(request proto.Message) (wire.Encoded, error) {
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		return nil, api.AsError(err, api.CodeInvalidArgument)
+	}
+	if len(encoded) > wire.MaxRequestBytes {
+		return nil, api.Errorf(api.CodeTooLarge, "the request has %d bytes; the limit is %d", len(encoded), wire.MaxRequestBytes)
+	}
+	return encoded, nil
+}
+
+// invokeConverted is invoke for api types. The parameters message and reply are
+// empty messages for request and Response.
+func invokeConverted[Response any](ctx context.Context, c *Client, kind callKind, method string, request any, message, reply proto.Message) (Response, error) {
+	err := c.invoke(ctx, kind, method, wire.ToMessage(request, message), reply)
+	return wire.FromMessage[Response](reply), err
+}

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kolvana/realmlog/api"
+	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/wire"
+)
+
+// session is a period in which calls go to one node. Canceling it aborts those
+// calls, which then retry, and makes the router select a node again.
+type session struct {
+	node   *node
+	ctx    context.Context
+	cancel context.CancelFunc
+	// getAppendStream opens the session's append stream at its first call.
+	getAppendStream func() *appendStream
+}
+
+func newSession(ctx context.Context, node *node) *session {
+	s := &session{node: node}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.getAppendStream = sync.OnceValue(func() *appendStream { return startAppendStream(s) })
+	return s
+}
+
+// isLive reports whether s, which may be nil, accepts calls.
+func (s *session) isLive() bool { return s != nil && s.ctx.Err() == nil }
+
+// bindContext returns a context that ends with ctx or with the session.
+func (s *session) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(s.ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+func (s *session) invoke(ctx context.Context, kind callKind, method string, request wire.Encoded, reply any) error {
+	ctx, cancel := s.bindContext(ctx)
+	defer cancel()
+	if err := s.node.connection.Invoke(ctx, method, request, reply); err != nil {
+		return s.classifyError(err, kind)
+	}
+	return nil
+}
+
+// streamEvents returns nil once deliver has returned false.
+func (s *session) streamEvents(ctx context.Context, request api.ReadEventsRequest, deliver func(api.EventPage) bool) error {
+	ctx, cancel := s.bindContext(ctx)
+	defer cancel()
+	stream, err := pb.NewStoreClient(s.node.connection).SubscribeEvents(ctx, wire.ToReadEventsRequest(request))
+	for message := new(pb.EventPage); err == nil; message.ResetVT() {
+		if err = stream.RecvMsg(message); err == nil && !deliver(wire.FromEventPage(message)) {
+			return nil
+		}
+	}
+	return s.classifyError(err, readCall)
+}
+
+// classifyError converts the gRPC error of a call that may have reached the
+// node. It cancels the session if the connection has failed.
+func (s *session) classifyError(err error, kind callKind) *api.Error {
+	if answer := wire.FromStatusError(err); answer != nil {
+		return answer
+	}
+	if status.Code(err) == codes.Unavailable {
+		s.cancel()
+	}
+	if kind == readCall {
+		return s.describeFailure(api.CodeUnavailable, err)
+	}
+	return s.describeFailure(api.CodeOutcomeUnknown, err)
+}
+
+func (s *session) describeFailure(code api.Code, err error) *api.Error {
+	return api.Errorf(code, "no answer from %s: %s", s.node.address, status.Convert(err).Message())
+}

@@ -1,0 +1,122 @@
+package grpcapi
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kolvana/realmlog/api"
+	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/wire"
+)
+
+// callConverted calls method with the api form of message, and stores its result in reply.
+func callConverted[Request, Response any, Reply proto.Message](ctx context.Context, method func(context.Context, Request) (Response, error), message proto.Message, reply Reply) (Reply, error) {
+	response, err := method(ctx, wire.FromMessage[Request](message))
+	return wire.ToMessage(response, reply), wire.ToStatusError(err)
+}
+
+type buildsServer struct {
+	pb.UnimplementedBuildsServer
+	builds api.Builds
+}
+
+func (s buildsServer) ApplyJobs(ctx context.Context, request *pb.ApplyJobsRequest) (*pb.JobList, error) {
+	return callConverted(ctx, s.builds.ApplyJobs, request, &pb.JobList{})
+}
+
+func (s buildsServer) DeleteJob(ctx context.Context, request *pb.JobRequest) (*pb.JobInfo, error) {
+	return callConverted(ctx, s.builds.DeleteJob, request, &pb.JobInfo{})
+}
+
+func (s buildsServer) GetJob(ctx context.Context, request *pb.JobRequest) (*pb.JobInfo, error) {
+	return callConverted(ctx, s.builds.GetJob, request, &pb.JobInfo{})
+}
+
+func (s buildsServer) ListJobs(ctx context.Context, request *pb.BuildListRequest) (*pb.JobList, error) {
+	return callConverted(ctx, s.builds.ListJobs, request, &pb.JobList{})
+}
+
+func (s buildsServer) CreateWant(ctx context.Context, request *pb.CreateWantRequest) (*pb.Want, error) {
+	return callConverted(ctx, s.builds.CreateWant, request, &pb.Want{})
+}
+
+func (s buildsServer) GetWant(ctx context.Context, request *pb.GetRequest) (*pb.Want, error) {
+	return callConverted(ctx, s.builds.GetWant, request, &pb.Want{})
+}
+
+func (s buildsServer) CancelWant(ctx context.Context, request *pb.CancelRequest) (*pb.Want, error) {
+	return callConverted(ctx, s.builds.CancelWant, request, &pb.Want{})
+}
+
+func (s buildsServer) ExplainWant(ctx context.Context, request *pb.GetRequest) (*pb.WantExplanation, error) {
+	return callConverted(ctx, s.builds.ExplainWant, request, &pb.WantExplanation{})
+}
+
+func (s buildsServer) ListWants(ctx context.Context, request *pb.BuildListRequest) (*pb.WantList, error) {
+	return callConverted(ctx, s.builds.ListWants, request, &pb.WantList{})
+}
+
+func (s buildsServer) GetRun(ctx context.Context, request *pb.GetRequest) (*pb.Run, error) {
+	return callConverted(ctx, s.builds.GetRun, request, &pb.Run{})
+}
+
+func (s buildsServer) GetRunLogs(ctx context.Context, request *pb.RunLogsRequest) (*pb.RunLogs, error) {
+	return callConverted(ctx, s.builds.GetRunLogs, request, &pb.RunLogs{})
+}
+
+func (s buildsServer) CancelRun(ctx context.Context, request *pb.CancelRequest) (*pb.Run, error) {
+	return callConverted(ctx, s.builds.CancelRun, request, &pb.Run{})
+}
+
+func (s buildsServer) ListRuns(ctx context.Context, request *pb.BuildListRequest) (*pb.RunList, error) {
+	return callConverted(ctx, s.builds.ListRuns, request, &pb.RunList{})
+}
+
+func (s buildsServer) GetPartition(ctx context.Context, request *pb.PartitionRequest) (*pb.Partition, error) {
+	return callConverted(ctx, s.builds.GetPartition, request, &pb.Partition{})
+}
+
+func (s buildsServer) ListPartitions(ctx context.Context, request *pb.BuildListRequest) (*pb.PartitionList, error) {
+	return callConverted(ctx, s.builds.ListPartitions, request, &pb.PartitionList{})
+}
+
+func (s buildsServer) GetOutput(ctx context.Context, request *pb.PartitionRequest) (*pb.OutputContent, error) {
+	return callConverted(ctx, s.builds.GetOutput, request, &pb.OutputContent{})
+}
+
+func (s buildsServer) CreateTaint(ctx context.Context, request *pb.CreateTaintRequest) (*pb.Taint, error) {
+	return callConverted(ctx, s.builds.CreateTaint, request, &pb.Taint{})
+}
+
+func (s buildsServer) GetTaint(ctx context.Context, request *pb.GetRequest) (*pb.Taint, error) {
+	return callConverted(ctx, s.builds.GetTaint, request, &pb.Taint{})
+}
+
+func (s buildsServer) ListTaints(ctx context.Context, request *pb.BuildListRequest) (*pb.TaintList, error) {
+	return callConverted(ctx, s.builds.ListTaints, request, &pb.TaintList{})
+}
+
+func (s buildsServer) CreateBackfill(ctx context.Context, request *pb.CreateBackfillRequest) (*pb.Backfill, error) {
+	return callConverted(ctx, s.builds.CreateBackfill, request, &pb.Backfill{})
+}
+
+func (s buildsServer) GetBackfill(ctx context.Context, request *pb.GetRequest) (*pb.Backfill, error) {
+	return callConverted(ctx, s.builds.GetBackfill, request, &pb.Backfill{})
+}
+
+func (s buildsServer) CancelBackfill(ctx context.Context, request *pb.CancelRequest) (*pb.Backfill, error) {
+	return callConverted(ctx, s.builds.CancelBackfill, request, &pb.Backfill{})
+}
+
+func (s buildsServer) ListBackfills(ctx context.Context, request *pb.BuildListRequest) (*pb.BackfillList, error) {
+	return callConverted(ctx, s.builds.ListBackfills, request, &pb.BackfillList{})
+}
+
+func (s buildsServer) ListWorkers(ctx context.Context, request *pb.BuildListRequest) (*pb.WorkerList, error) {
+	return callConverted(ctx, s.builds.ListWorkers, request, &pb.WorkerList{})
+}
+
+func (s buildsServer) DrainWorker(ctx context.Context, request *pb.DrainWorkerRequest) (*pb.Worker, error) {
+	return callConverted(ctx, s.builds.DrainWorker, request, &pb.Worker{})
+}

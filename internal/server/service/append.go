@@ -1,0 +1,69 @@
+package service
+
+import (
+	"context"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+)
+
+const (
+	// maxForwardBytes bounds the memory of the appends that are being forwarded.
+	maxForwardBytes = 128 << 20
+	// forwardOverheadBytes accounts for the goroutine of a forwarded append.
+	forwardOverheadBytes = 8 << 10
+)
+
+// Append implements api.Store.
+func (s *Service) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, api.Errorf(api.CodeUnavailable, "the append was not started: %v", err)
+	}
+	type outcome struct {
+		results []api.AppendResult
+		err     error
+	}
+	outcomes := make(chan outcome, 1)
+	s.AppendAsync(ctx, appends, func(results []api.AppendResult, err error) { outcomes <- outcome{results, err} })
+	select {
+	case outcome := <-outcomes:
+		return outcome.results, classifyWriteError(outcome.err)
+	case <-ctx.Done():
+		return nil, classifyWriteError(ctx.Err())
+	}
+}
+
+// AppendAsync implements Backend.
+func (s *Service) AppendAsync(ctx context.Context, appends []api.StreamAppend, done api.AppendCallback) {
+	if len(appends) > 0 {
+		if realm, _ := api.SplitStream(appends[0].Stream); realm == s.realm {
+			s.config.Store.Append(appends, done)
+			return
+		}
+	}
+	if err := s.startForward(ctx, appends, done); err != nil {
+		done(nil, err)
+	}
+}
+
+// startForward either returns a refusal or calls done later.
+func (s *Service) startForward(ctx context.Context, appends []api.StreamAppend, done api.AppendCallback) error {
+	if err := api.ValidateAppend(appends); err != nil {
+		return err
+	}
+	encoded := event.EncodeAppends(nil, appends)
+	deepCopy, err := event.DecodeAppends(encoded, nil)
+	if err != nil {
+		return api.AsError(err, api.CodeInternal)
+	}
+	weight := int64(len(encoded) + forwardOverheadBytes)
+	if !s.forwardBudget.TryAcquire(weight) {
+		return api.Errorf(api.CodeOverloaded, "appends that are being forwarded to other realms use the limit of %d bytes", maxForwardBytes)
+	}
+	go func() {
+		results, err := s.config.Shipper.Forward(ctx, deepCopy)
+		s.forwardBudget.Release(weight)
+		done(results, classifyWriteError(err))
+	}()
+	return nil
+}

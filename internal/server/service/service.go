@@ -1,0 +1,146 @@
+// Package service joins a node's store, consensus and shipping into the one
+// backend that every API serves.
+package service
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// Backend is what the APIs serve. Service implements it, and a decorator can
+// wrap it: every method receives the context of the client's request.
+type Backend interface {
+	api.Store
+	api.Admin
+	// AppendAsync starts an append without blocking and calls done exactly once,
+	// possibly before it returns. It does not keep appends after it returns.
+	AppendAsync(ctx context.Context, appends []api.StreamAppend, done api.AppendCallback)
+	// BriefStatus is Status without Mirrors and Links.
+	BriefStatus(ctx context.Context) (api.Status, error)
+}
+
+// Store is the local realm's store. It validates requests itself.
+type Store interface {
+	Append(appends []api.StreamAppend, done api.AppendCallback)
+	ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error)
+	ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error)
+	ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error)
+	Status() api.Status
+}
+
+// Consensus founds and extends the local realm.
+type Consensus interface {
+	Found(ctx context.Context, manifest []byte) error
+	AddLearner(ctx context.Context, member api.Member) error
+}
+
+// Shipper reaches other realms.
+type Shipper interface {
+	Forward(ctx context.Context, appends []api.StreamAppend) ([]api.AppendResult, error)
+	Mirror(realm string) (api.MirrorStatus, bool)
+	Mirrors() []api.MirrorStatus
+	Links() []api.LinkStatus
+	RemoveMember(ctx context.Context, name string) error
+}
+
+// Config has the components of one node.
+type Config struct {
+	Store     Store
+	Consensus Consensus
+	Shipper   Shipper
+	Release   string
+}
+
+// maxConcurrentReads bounds the reads in progress, including waiting subscribers.
+const maxConcurrentReads = 16_384
+
+// Service is the in-process Backend of a node.
+type Service struct {
+	config        Config
+	realm         string
+	forwardBudget *semaphore.Weighted
+	readCount     atomic.Int64
+}
+
+var _ Backend = (*Service)(nil)
+
+// New returns a Service over the components in config.
+func New(config Config) *Service {
+	return &Service{config: config, realm: config.Store.Status().Realm, forwardBudget: semaphore.NewWeighted(maxForwardBytes)}
+}
+
+// ReadStream implements api.Store.
+func (s *Service) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	page, err := admitRead(ctx, s, s.config.Store.ReadStream, request)
+	if err == nil {
+		realm, _ := api.SplitStream(request.Stream)
+		page.Mirror = s.describeMirror(realm)
+	}
+	return page, err
+}
+
+// ReadEvents implements api.Store.
+func (s *Service) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	page, err := admitRead(ctx, s, s.config.Store.ReadEvents, request)
+	if err == nil {
+		page.Mirror = s.describeMirror(request.Realm)
+	}
+	return page, err
+}
+
+// ListStreams implements api.Store.
+func (s *Service) ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error) {
+	list, err := admitRead(ctx, s, s.config.Store.ListStreams, request)
+	list.Streams = ensureNonNil(list.Streams)
+	return list, err
+}
+
+func admitRead[Request, Page any](ctx context.Context, s *Service, read func(context.Context, Request) (Page, error), request Request) (page Page, err error) {
+	defer s.readCount.Add(-1)
+	if s.readCount.Add(1) > maxConcurrentReads {
+		return page, api.Errorf(api.CodeOverloaded, "this node already serves %d reads and subscriptions", maxConcurrentReads)
+	}
+	if page, err = read(ctx, request); err == nil {
+		return page, nil
+	}
+	if ctx.Err() != nil {
+		return page, api.AsError(err, api.CodeUnavailable)
+	}
+	return page, api.AsError(err, api.CodeInternal)
+}
+
+// describeMirror returns nil for the local realm and the merged order.
+func (s *Service) describeMirror(realm string) *api.MirrorStatus {
+	if realm == "" || realm == s.realm {
+		return nil
+	}
+	mirror, _ := s.config.Shipper.Mirror(realm)
+	mirror.Realm = realm
+	return &mirror
+}
+
+// BriefStatus implements Backend.
+func (s *Service) BriefStatus(context.Context) (api.Status, error) {
+	status := s.config.Store.Status()
+	status.Release, status.Members = s.config.Release, ensureNonNil(status.Members)
+	return status, nil
+}
+
+// Status implements api.Store.
+func (s *Service) Status(ctx context.Context) (api.Status, error) {
+	status, err := s.BriefStatus(ctx)
+	status.Mirrors, status.Links = ensureNonNil(s.config.Shipper.Mirrors()), ensureNonNil(s.config.Shipper.Links())
+	return status, err
+}
+
+// ensureNonNil makes an empty list encode as [] in JSON.
+func ensureNonNil[T any](items []T) []T {
+	if items == nil {
+		return []T{}
+	}
+	return items
+}

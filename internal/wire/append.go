@@ -1,0 +1,175 @@
+package wire
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/kolvana/realmlog/api"
+	pb "github.com/kolvana/realmlog/api/realmlogv1"
+)
+
+// MaxNestedMessages bounds the requests, streams and events of one append
+// message. An empty one takes 2 bytes encoded and over 100 decoded, so
+// MaxRequestBytes alone does not bound memory well.
+const MaxNestedMessages = 50_000
+
+// nestingPath has the field numbers of AppendBatch.requests, AppendRequest.appends and StreamAppend.events.
+var nestingPath = []protowire.Number{1, 1, 4}
+
+// DecodeAppendBatch decodes data into batch, reusing its nested messages.
+func DecodeAppendBatch(data Encoded, batch *pb.AppendBatch) error {
+	batch.ResetVT()
+	return decodeBounded(data, nestingPath, batch)
+}
+
+func decodeBounded(data Encoded, path []protowire.Number, message fastUnmarshaler) error {
+	if len(data) > 2*MaxNestedMessages {
+		if count := countNestedMessages(data, path); count > MaxNestedMessages {
+			return api.Errorf(api.CodeTooLarge, "the message has %d requests, streams and events; the limit is %d", count, MaxNestedMessages)
+		}
+	}
+	if err := message.UnmarshalVTUnsafe(data); err != nil {
+		return api.Errorf(api.CodeInvalidArgument, "malformed message: %v", err)
+	}
+	return nil
+}
+
+// countNestedMessages returns an upper bound of the messages along the field numbers of path.
+func countNestedMessages(data []byte, path []protowire.Number) int {
+	count := 0
+	for len(path) > 0 && len(data) > 0 {
+		number, wireType, length := protowire.ConsumeField(data)
+		if length < 0 {
+			return count + len(data)/2
+		}
+		if number == path[0] && wireType == protowire.BytesType {
+			_, _, tagLength := protowire.ConsumeTag(data)
+			nested, _ := protowire.ConsumeBytes(data[tagLength:])
+			count += 1 + countNestedMessages(nested, path[1:])
+		}
+		data = data[length:]
+	}
+	return count
+}
+
+// resizeMessages returns count non-nil messages, reusing those within the capacity of messages.
+func resizeMessages[T any](messages []*T, count int) []*T {
+	if count > cap(messages) {
+		messages = slices.Grow(messages[:cap(messages)], count-cap(messages))
+	}
+	messages = messages[:count]
+	if first := slices.Index(messages, nil); first >= 0 {
+		storage := make([]T, count-first)
+		for index := range storage {
+			messages[first+index] = &storage[index]
+		}
+	}
+	return messages
+}
+
+// AppendEncoder encodes append requests. It reuses its memory between calls.
+type AppendEncoder struct {
+	batch  pb.AppendBatch
+	buffer []byte
+}
+
+// Encode returns an AppendBatch with one request, valid until the next call.
+// Concatenated batches are a valid batch.
+func (e *AppendEncoder) Encode(appends []api.StreamAppend) (Encoded, error) {
+	e.batch.Requests = resizeMessages(e.batch.Requests, 1)
+	request := e.batch.Requests[0]
+	request.Appends = resizeMessages(request.Appends, len(appends))
+	for partIndex, part := range request.Appends {
+		source := &appends[partIndex]
+		part.Stream = source.Stream
+		part.Expectation, part.ExpectedVersion = toExpectation(source.ExpectedVersion)
+		part.Events = resizeMessages(part.Events, len(source.Events))
+		for index, message := range part.Events {
+			event := &source.Events[index]
+			message.Id, message.Type, message.Data, message.Metadata = event.ID, event.Type, event.Data, event.Metadata
+			message.Binary, message.Seal = event.Binary, event.Seal
+		}
+	}
+	size := e.batch.SizeVT()
+	e.buffer = slices.Grow(e.buffer[:0], size)[:size]
+	_, err := e.batch.MarshalToSizedBufferVT(e.buffer)
+	return e.buffer, err
+}
+
+func toExpectation(version api.Version) (pb.Expectation, int64) {
+	switch version {
+	case api.NoStream:
+		return pb.Expectation_EXPECTATION_NO_STREAM, 0
+	case api.AnyVersion:
+		return pb.Expectation_EXPECTATION_ANY, 0
+	case api.StreamExists:
+		return pb.Expectation_EXPECTATION_STREAM_EXISTS, 0
+	default:
+		return pb.Expectation_EXPECTATION_VERSION, int64(version)
+	}
+}
+
+func fromExpectation(part *pb.StreamAppend) (api.Version, error) {
+	for _, version := range [...]api.Version{api.Version(max(part.ExpectedVersion, 0)), api.NoStream, api.AnyVersion, api.StreamExists} {
+		if expectation, number := toExpectation(version); expectation == part.Expectation && number == part.ExpectedVersion {
+			return version, nil
+		}
+	}
+	return 0, api.Errorf(api.CodeInvalidArgument, "expectation %v with expected_version %d is invalid for stream %.255q", part.Expectation, part.ExpectedVersion, part.Stream)
+}
+
+// FromAppendRequest converts request, reusing the memory of scratch, which may be nil.
+func FromAppendRequest(request *pb.AppendRequest, scratch []api.StreamAppend) ([]api.StreamAppend, error) {
+	appends := slices.Grow(scratch[:0], len(request.Appends))[:len(request.Appends)]
+	for index, part := range request.Appends {
+		expectedVersion, err := fromExpectation(part)
+		if err != nil {
+			return nil, err
+		}
+		events := slices.Grow(appends[index].Events[:0], len(part.Events))
+		for _, event := range part.Events {
+			events = append(events, api.NewEvent{ID: event.Id, Type: event.Type, Data: event.Data, Metadata: event.Metadata, Binary: event.Binary, Seal: event.Seal})
+		}
+		appends[index] = api.StreamAppend{Stream: part.Stream, ExpectedVersion: expectedVersion, Events: events}
+	}
+	return appends, nil
+}
+
+// ToAppendResults converts results, reusing the messages of scratch, which may be nil.
+func ToAppendResults(results []api.AppendResult, scratch []*pb.AppendResult) []*pb.AppendResult {
+	messages := resizeMessages(scratch, len(results))
+	for index, message := range messages {
+		result := &results[index]
+		message.FirstVersion, message.LastVersion = int64(result.FirstVersion), int64(result.LastVersion)
+		message.Position, message.Duplicate = uint64(result.Position), result.Duplicate
+	}
+	return messages
+}
+
+// AddOutcome adds the outcome of request number sequence to batch, reusing
+// messages within its capacity. An unclassified err is an unknown outcome.
+func AddOutcome(batch *pb.AppendOutcomeBatch, sequence uint64, results []api.AppendResult, err error) {
+	count := len(batch.Outcomes)
+	batch.Outcomes = slices.Grow(batch.Outcomes, 1)[:count+1]
+	outcome := resizeMessages(batch.Outcomes[count:], 1)[0]
+	outcome.Sequence, outcome.Results, outcome.Error = sequence, ToAppendResults(results, outcome.Results), nil
+	if err != nil {
+		outcome.Error = ToError(api.AsError(err, api.CodeOutcomeUnknown))
+	}
+}
+
+// FromOutcome converts outcome. The caller sets Stream in each result.
+func FromOutcome(outcome *pb.AppendOutcome) ([]api.AppendResult, error) {
+	if outcome.Error != nil {
+		return nil, FromError(outcome.Error)
+	}
+	results := make([]api.AppendResult, len(outcome.Results))
+	for index, message := range outcome.Results {
+		results[index] = api.AppendResult{
+			FirstVersion: api.Version(message.FirstVersion), LastVersion: api.Version(message.LastVersion),
+			Position: api.Position(message.Position), Duplicate: message.Duplicate,
+		}
+	}
+	return results, nil
+}
