@@ -29,7 +29,9 @@ type nodeSet struct {
 	// discovered has the gRPC addresses that nodes have reported.
 	discovered []string
 	// realm is that of the first answer. Nodes of other realms are never used.
-	realm     string
+	realm string
+	// conflict is set if the configured endpoints belong to different realms.
+	conflict  error
 	roundTrip time.Duration
 }
 
@@ -92,6 +94,7 @@ func (s *nodeSet) confirmLeader(ctx context.Context, node *node) bool {
 func (s *nodeSet) survey(ctx context.Context) (answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
+	s.conflict = nil
 	var (
 		startedAt        = time.Now()
 		probed           = map[string]bool{}
@@ -118,6 +121,9 @@ func (s *nodeSet) survey(ctx context.Context) (answer, error) {
 		if best := slices.MaxFunc(usable, compareAnswers); best.isLeader() && len(usable) > len(best.status.Members)/2 {
 			cancel()
 		}
+	}
+	if s.conflict != nil {
+		return answer{}, s.conflict
 	}
 	if len(usable) == 0 {
 		return answer{}, explainFailures(failures)
@@ -160,7 +166,11 @@ func (s *nodeSet) getNode(address string) (*node, error) {
 // learnFrom records the realm and the member addresses in a successful answer.
 func (s *nodeSet) learnFrom(answer answer) error {
 	if s.realm = cmp.Or(s.realm, answer.status.Realm); answer.status.Realm != s.realm {
-		return api.Errorf(api.CodeInvalidArgument, "node %q belongs to realm %q, not %q", answer.status.Node, answer.status.Realm, s.realm)
+		err := api.Errorf(api.CodeInvalidArgument, "endpoints must belong to one realm, but %s is in %q and another is in %q", answer.node.address, answer.status.Realm, s.realm)
+		if slices.Contains(s.endpoints, answer.node.address) {
+			s.conflict = err
+		}
+		return err
 	}
 	if answer.isLeader() && !s.disableDiscovery {
 		s.discovered = nil

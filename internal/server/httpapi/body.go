@@ -1,0 +1,82 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"mime"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+const (
+	// maxBodyBytes leaves room for the largest append in base64, with its IDs, types and stream names.
+	maxBodyBytes = 24 << 20
+	// maxTotalBodyBytes bounds the sum of the bodies of the requests in progress.
+	maxTotalBodyBytes = 192 << 20
+	// initialBodyBytes bounds what is allocated before a client has sent anything.
+	initialBodyBytes = 64 << 10
+	// bodyTimeout allows maxBodyBytes at 2 Mbit/s.
+	bodyTimeout = 2 * time.Minute
+)
+
+// bodyHandlerFunc is a handlerFunc that also gets the request's body.
+type bodyHandlerFunc func(writer http.ResponseWriter, request *http.Request, body []byte) error
+
+// withBody reads a JSON body within the limits and passes it to handle.
+func (h *handler) withBody(handle bodyHandlerFunc) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		if request.ContentLength == 0 {
+			return handle(writer, request, nil)
+		}
+		if err := checkContentType(request.Header.Get("Content-Type")); err != nil {
+			return err
+		}
+		controller := http.NewResponseController(writer)
+		_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+		body, err := h.readBody(request)
+		defer h.bodyBudget.Release(int64(cap(body)))
+		if err != nil {
+			return err
+		}
+		_ = controller.SetReadDeadline(time.Time{})
+		request.Body = http.NoBody
+		return handle(writer, request, body)
+	}
+}
+
+func checkContentType(contentType string) error {
+	mediaType, parameters, err := mime.ParseMediaType(contentType)
+	if charset := parameters["charset"]; err != nil || mediaType != "application/json" || charset != "" && !strings.EqualFold(charset, "utf-8") {
+		return api.Errorf(api.CodeInvalidArgument, "Content-Type %.100q must be application/json, in UTF-8", contentType)
+	}
+	return nil
+}
+
+// readBody acquires the capacity of its result from bodyBudget, also if it
+// fails. The capacity doubles as bytes arrive, so an idle client holds little.
+func (h *handler) readBody(request *http.Request) ([]byte, error) {
+	var body []byte
+	for max(request.ContentLength, int64(len(body))) <= maxBodyBytes {
+		if len(body) == cap(body) {
+			capacity := min(max(2*len(body), initialBodyBytes), maxBodyBytes+1)
+			if request.ContentLength > 0 {
+				capacity = min(capacity, int(request.ContentLength)+1)
+			}
+			if !h.bodyBudget.TryAcquire(int64(capacity - len(body))) {
+				return body, api.Errorf(api.CodeOverloaded, "request bodies in progress use the limit of %d bytes", maxTotalBodyBytes)
+			}
+			body = slices.Grow(body, capacity-len(body))[:len(body):capacity]
+		}
+		byteCount, err := request.Body.Read(body[len(body):cap(body)])
+		if body = body[:len(body)+byteCount]; errors.Is(err, io.EOF) {
+			return body, nil
+		} else if err != nil {
+			return body, api.Errorf(api.CodeInvalidArgument, "reading the body failed after %d bytes: %v", len(body), err)
+		}
+	}
+	return body, api.Errorf(api.CodeTooLarge, "the body has more than %d bytes; an append is limited to %d bytes of data and metadata", maxBodyBytes, api.MaxAppendBytes)
+}

@@ -1,0 +1,123 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/eventjson"
+)
+
+func (h *handler) listBuildRoutes(builds api.Builds) map[string]http.Handler {
+	const get, post = http.MethodGet, http.MethodPost
+	return map[string]http.Handler{
+		"/v1/jobs": methods{get: serveQuery(builds.ListJobs, parseListRequest), post: serveCommand(h, builds.ApplyJobs, nil)},
+		"/v1/jobs/{name...}": methods{
+			get:               serveQuery(builds.GetJob, func(name string, _ *query) api.JobRequest { return api.JobRequest{Name: name} }),
+			http.MethodPut:    serveCommand(h, newJobApplier(builds), func(job *api.Job) *string { return &job.Name }),
+			http.MethodDelete: serveCommand(h, builds.DeleteJob, func(request *api.JobRequest) *string { return &request.Name }),
+		},
+		"/v1/wants":                   methods{get: serveQuery(builds.ListWants, parseListRequest), post: serveCommand(h, builds.CreateWant, nil)},
+		"/v1/wants/{name...}":         methods{get: serveQuery(builds.GetWant, parseGetRequest)},
+		"/v1/wants/{name}/why":        methods{get: serveQuery(builds.ExplainWant, parseGetRequest)},
+		"/v1/wants/{name}/cancel":     methods{post: serveCommand(h, builds.CancelWant, selectCancelID)},
+		"/v1/runs":                    methods{get: serveQuery(builds.ListRuns, parseListRequest)},
+		"/v1/runs/{name...}":          methods{get: serveQuery(builds.GetRun, parseGetRequest)},
+		"/v1/runs/{name}/logs":        methods{get: serveQuery(builds.GetRunLogs, parseLogsRequest)},
+		"/v1/runs/{name}/cancel":      methods{post: serveCommand(h, builds.CancelRun, selectCancelID)},
+		"/v1/partitions":              methods{get: serveQuery(builds.ListPartitions, parseListRequest)},
+		"/v1/partitions/{name...}":    methods{get: serveQuery(builds.GetPartition, func(name string, _ *query) api.PartitionRequest { return api.PartitionRequest{Partition: name} })},
+		"/v1/outputs/{name...}":       methods{get: serveOutput(builds)},
+		"/v1/taints":                  methods{get: serveQuery(builds.ListTaints, parseListRequest), post: serveCommand(h, builds.CreateTaint, nil)},
+		"/v1/taints/{name...}":        methods{get: serveQuery(builds.GetTaint, parseGetRequest)},
+		"/v1/backfills":               methods{get: serveQuery(builds.ListBackfills, parseListRequest), post: serveCommand(h, builds.CreateBackfill, nil)},
+		"/v1/backfills/{name...}":     methods{get: serveQuery(builds.GetBackfill, parseGetRequest)},
+		"/v1/backfills/{name}/cancel": methods{post: serveCommand(h, builds.CancelBackfill, selectCancelID)},
+		"/v1/workers":                 methods{get: serveQuery(builds.ListWorkers, parseListRequest)},
+		"/v1/workers/{name}/drain":    methods{post: serveCommand(h, builds.DrainWorker, func(request *api.DrainWorkerRequest) *string { return &request.Name })},
+	}
+}
+
+// serveQuery adapts a read whose request parse builds from the name in the path and the URL parameters.
+func serveQuery[Request, Response any](read func(context.Context, Request) (Response, error), parse func(name string, parameters *query) Request) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		parameters := parseQuery(request)
+		response, err := callRead(request.Context(), parameters, read, parse(request.PathValue("name"), parameters))
+		return writeResult(writer, response, err)
+	}
+}
+
+// serveCommand adapts a write whose request is the JSON body, which may be
+// absent. Unless it is nil, selectName returns the field for the name in the path.
+func serveCommand[Request, Response any](h *handler, write func(context.Context, Request) (Response, error), selectName func(*Request) *string) handlerFunc {
+	return h.withBody(func(writer http.ResponseWriter, request *http.Request, body []byte) error {
+		// Ignoring a parameter such as dry_run would execute the command.
+		if err := parseQuery(request).finish(); err != nil {
+			return err
+		}
+		var command Request
+		if len(body) > 0 {
+			if err := json.Unmarshal(eventjson.TrimByteOrderMark(body), &command); err != nil {
+				return api.Errorf(api.CodeInvalidArgument, "invalid body: %.500s", strings.TrimPrefix(err.Error(), "json: "))
+			}
+		}
+		if selectName != nil {
+			field, name := selectName(&command), request.PathValue("name")
+			if *field != "" && *field != name {
+				return api.Errorf(api.CodeInvalidArgument, "%.255q in the body differs from %.255q in the path", *field, name)
+			}
+			*field = name
+		}
+		response, err := write(request.Context(), command)
+		return writeResult(writer, response, err)
+	})
+}
+
+func selectCancelID(request *api.CancelRequest) *string { return &request.ID }
+
+func parseGetRequest(id string, parameters *query) api.GetRequest {
+	return api.GetRequest{ID: id, Wait: parameters.takeBool("wait")}
+}
+
+func parseLogsRequest(id string, parameters *query) api.RunLogsRequest {
+	return api.RunLogsRequest{ID: id, From: api.Version(parameters.takeNumber("from", 0)), Wait: parameters.takeBool("wait")}
+}
+
+func parseListRequest(_ string, parameters *query) api.BuildListRequest {
+	return api.BuildListRequest{
+		Realm:           parameters.takeText("realm"),
+		State:           parameters.takeText("state"),
+		Job:             parameters.takeText("job"),
+		PartitionPrefix: parameters.takeText("partition_prefix"),
+		After:           parameters.takeText("after"),
+		Limit:           parameters.takeLimit(),
+	}
+}
+
+func newJobApplier(builds api.Builds) func(context.Context, api.Job) (api.JobInfo, error) {
+	return func(ctx context.Context, job api.Job) (api.JobInfo, error) {
+		list, err := builds.ApplyJobs(ctx, api.ApplyJobsRequest{Jobs: []api.Job{job}})
+		if err != nil {
+			return api.JobInfo{}, err
+		}
+		return list.Jobs[0], nil
+	}
+}
+
+func serveOutput(builds api.Builds) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		output, err := callRead(request.Context(), parseQuery(request), builds.GetOutput, api.PartitionRequest{Partition: request.PathValue("name")})
+		if err != nil {
+			return err
+		}
+		if output.URI != "" {
+			return api.Errorf(api.CodeFailedPrecondition, "the output of partition %q is not in the store but at %q", output.Partition, output.URI)
+		}
+		writer.Header().Set("Realmlog-Run-Id", output.RunID)
+		writeBody(writer, http.StatusOK, "application/octet-stream", output.Data)
+		return nil
+	}
+}

@@ -1,0 +1,123 @@
+// Package httpapi serves the HTTP API.
+package httpapi
+
+import (
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/server/service"
+)
+
+// Config has what a handler serves.
+type Config struct {
+	Backend service.Backend
+	// Builds is optional.
+	Builds api.Builds
+	// Routes are further handlers, such as metrics, by http.ServeMux pattern.
+	Routes map[string]http.Handler
+}
+
+// handlerFunc writes a response or returns the error to answer with.
+type handlerFunc func(http.ResponseWriter, *http.Request) error
+
+// methods has the handlers of one path by HTTP method.
+type methods map[string]handlerFunc
+
+func (m methods) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	method := request.Method
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	handle, found := m[method]
+	if !found {
+		allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
+		writer.Header().Set("Allow", allowed)
+		writeErrorWithStatus(writer, http.StatusMethodNotAllowed, api.Errorf(api.CodeInvalidArgument, "method %.20q is not allowed; use %s", method, allowed))
+		return
+	}
+	if err := handle(writer, request); err != nil {
+		WriteError(writer, request, err)
+	}
+}
+
+type handler struct {
+	backend service.Backend
+	mux     *http.ServeMux
+	// bodyBudget bounds the memory of the request bodies in progress.
+	bodyBudget *semaphore.Weighted
+}
+
+// NewHandler returns the handler of a node's HTTP port. It must not be mounted
+// on an http.ServeMux, which would redirect stream names that contain "//" or "..".
+func NewHandler(config Config) http.Handler {
+	h := &handler{backend: config.Backend, mux: http.NewServeMux(), bodyBudget: semaphore.NewWeighted(maxTotalBodyBytes)}
+	routes := map[string]http.Handler{
+		"/":                     http.HandlerFunc(serveNotFound),
+		"/v1/":                  http.HandlerFunc(serveNotFound),
+		"/healthz":              methods{http.MethodGet: serveLiveness},
+		"/readyz":               methods{http.MethodGet: h.serveReadiness},
+		"/v1/status":            methods{http.MethodGet: h.serveStatus},
+		"/v1/append":            methods{http.MethodPost: h.withBody(h.appendToStreams)},
+		"/v1/events":            methods{http.MethodGet: h.readEvents},
+		"/v1/streams":           methods{http.MethodGet: h.listStreams},
+		"/v1/streams/{name...}": methods{http.MethodGet: h.readStream, http.MethodPost: h.withBody(h.appendToStream)},
+	}
+	if config.Builds != nil {
+		maps.Copy(routes, h.listBuildRoutes(config.Builds))
+	}
+	maps.Copy(routes, config.Routes)
+	for pattern, route := range routes {
+		h.mux.Handle(pattern, route)
+	}
+	return h
+}
+
+// namePrefixes are the paths whose remainder is a name, not a path to normalize.
+var namePrefixes = []string{"/v1/streams/", "/v1/partitions/", "/v1/outputs/"}
+
+func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	for _, prefix := range namePrefixes {
+		if name, found := strings.CutPrefix(request.URL.Path, prefix); found {
+			// The mux leaves a single escaped segment as it is.
+			location := *request.URL
+			location.RawPath = prefix + strings.ReplaceAll(url.PathEscape(name), ".", "%2E")
+			request = request.WithContext(request.Context())
+			request.URL = &location
+		}
+	}
+	h.mux.ServeHTTP(writer, request)
+}
+
+func serveNotFound(writer http.ResponseWriter, request *http.Request) {
+	WriteError(writer, request, api.Errorf(api.CodeNotFound, "path %.255q is not part of the API", request.URL.Path))
+}
+
+func serveLiveness(writer http.ResponseWriter, _ *http.Request) error {
+	writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	_, _ = io.WriteString(writer, "ok\n")
+	return nil
+}
+
+func (h *handler) serveReadiness(writer http.ResponseWriter, request *http.Request) error {
+	status, err := h.backend.BriefStatus(request.Context())
+	if err != nil {
+		return err
+	}
+	if !status.Ready {
+		return api.Errorf(api.CodeUnavailable, "the node is not ready (state %s): %s", status.State, status.Detail)
+	}
+	return serveLiveness(writer, request)
+}
+
+func (h *handler) serveStatus(writer http.ResponseWriter, request *http.Request) error {
+	status, err := h.backend.Status(request.Context())
+	return writeResult(writer, status, err)
+}

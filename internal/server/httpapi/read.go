@@ -1,0 +1,113 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/eventjson"
+)
+
+// callRead checks the remaining parameters and calls read within the timeout parameter.
+func callRead[Request, Response any](ctx context.Context, parameters *query, read func(context.Context, Request) (Response, error), request Request) (response Response, err error) {
+	timeout := parameters.takeTimeout()
+	if err := parameters.finish(); err != nil {
+		return response, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if response, err = read(ctx, request); err != nil && ctx.Err() != nil {
+		err = api.Errorf(api.CodeUnavailable, "no answer within timeout %v: %s", timeout, api.AsError(err, api.CodeUnavailable).Message)
+	}
+	return response, err
+}
+
+func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) error {
+	parameters := parseQuery(request)
+	selection := api.ReadStreamRequest{
+		Stream:      request.PathValue("name"),
+		Backward:    parameters.takeBackward(),
+		Limit:       parameters.takeLimit(),
+		Stale:       parameters.takeStale(),
+		MinPosition: api.Position(parameters.takeNumber("min_position", 0)),
+	}
+	if selection.Backward {
+		selection.From = api.StreamEnd
+	}
+	selection.From = api.Version(parameters.takeNumber("from", int64(selection.From)))
+	if acceptsEventStream(request) {
+		return h.subscribeToStream(writer, request, parameters, selection)
+	}
+	selection.Wait = parameters.takeBool("wait")
+	page, err := callRead(request.Context(), parameters, h.backend.ReadStream, selection)
+	if err != nil {
+		return err
+	}
+	return writePage(writer, page.Events, struct {
+		LastVersion api.Version       `json:"last_version"`
+		Sealed      bool              `json:"sealed"`
+		Mirror      *api.MirrorStatus `json:"mirror,omitempty"`
+	}{page.LastVersion, page.Sealed, page.Mirror})
+}
+
+func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) error {
+	parameters := parseQuery(request)
+	selection := api.ReadEventsRequest{
+		Realm:       parameters.takeText("realm"),
+		After:       api.Cursor(parameters.takeNumber("after", 0)),
+		Backward:    parameters.takeBackward(),
+		Limit:       parameters.takeLimit(),
+		Stale:       parameters.takeStale(),
+		MinPosition: api.Position(parameters.takeNumber("min_position", 0)),
+		Filter: api.Filter{
+			StreamPrefix: parameters.takeText("stream_prefix"),
+			Types:        parameters.takeList("type"),
+			Since:        parameters.takeTime("since"),
+			Until:        parameters.takeTime("until"),
+		},
+	}
+	if acceptsEventStream(request) {
+		return h.subscribeToEvents(writer, request, parameters, selection)
+	}
+	selection.Wait = parameters.takeBool("wait")
+	page, err := callRead(request.Context(), parameters, h.backend.ReadEvents, selection)
+	if err != nil {
+		return err
+	}
+	return writePage(writer, page.Events, struct {
+		Cursor api.Cursor        `json:"cursor"`
+		End    bool              `json:"end"`
+		Mirror *api.MirrorStatus `json:"mirror,omitempty"`
+	}{page.Cursor, page.End, page.Mirror})
+}
+
+// writePage answers with an object that has "events" and the fields of summary.
+func writePage(writer http.ResponseWriter, events []api.Event, summary any) error {
+	encodedSummary, err := json.Marshal(summary)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	// A write fails only if the client is gone.
+	_, _ = deadlineWriter{writer}.Write([]byte(`{"events":[`))
+	_ = eventjson.WriteEvents(deadlineWriter{writer}, events, func(buffer []byte, event *api.Event) []byte {
+		if event != &events[0] {
+			buffer = append(buffer, ',')
+		}
+		return eventjson.AppendEvent(buffer, event)
+	})
+	_, _ = deadlineWriter{writer}.Write(append(append([]byte("],"), encodedSummary[1:]...), '\n'))
+	return nil
+}
+
+func (h *handler) listStreams(writer http.ResponseWriter, request *http.Request) error {
+	parameters := parseQuery(request)
+	list, err := callRead(request.Context(), parameters, h.backend.ListStreams, api.ListStreamsRequest{
+		Prefix: parameters.takeText("prefix"),
+		After:  parameters.takeText("after"),
+		Limit:  parameters.takeLimit(),
+		Stale:  parameters.takeStale(),
+	})
+	return writeResult(writer, list, err)
+}

@@ -1,0 +1,96 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+const (
+	// writeTimeout disconnects a client that has not read one chunk of a response for this long.
+	writeTimeout = 5 * time.Minute
+	// discardTimeout bounds the time spent on discarding the body of a refused request.
+	discardTimeout = 2 * time.Second
+)
+
+var httpStatuses = map[api.Code]int{
+	api.CodeInvalidArgument:      http.StatusBadRequest,
+	api.CodeTooLarge:             http.StatusRequestEntityTooLarge,
+	api.CodeUnauthenticated:      http.StatusUnauthorized,
+	api.CodePermissionDenied:     http.StatusForbidden,
+	api.CodeNotFound:             http.StatusNotFound,
+	api.CodeUnknownRealm:         http.StatusNotFound,
+	api.CodeWrongExpectedVersion: http.StatusConflict,
+	api.CodeEventIDConflict:      http.StatusConflict,
+	api.CodeStreamSealed:         http.StatusConflict,
+	api.CodeFailedPrecondition:   http.StatusConflict,
+	api.CodeOverloaded:           http.StatusTooManyRequests,
+	api.CodeUnavailable:          http.StatusServiceUnavailable,
+	api.CodeOwnerUnreachable:     http.StatusServiceUnavailable,
+	api.CodeDiskFull:             http.StatusInsufficientStorage,
+	api.CodeOutcomeUnknown:       http.StatusGatewayTimeout,
+}
+
+type errorBody struct {
+	Error *api.Error `json:"error"`
+}
+
+// WriteError answers request with the status and JSON form of err. It then
+// discards the unread body, because many clients read no answer until they have sent all of it.
+func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
+	apiError := api.AsError(err, api.CodeInternal)
+	hasUnreadBody := request.Body != http.NoBody
+	if hasUnreadBody {
+		writer.Header().Set("Connection", "close")
+	}
+	if api.IsTransient(apiError) {
+		writer.Header().Set("Retry-After", "1")
+	}
+	writeErrorWithStatus(writer, cmp.Or(httpStatuses[apiError.Code], http.StatusInternalServerError), apiError)
+	controller := http.NewResponseController(writer)
+	if hasUnreadBody && cmp.Or(controller.EnableFullDuplex(), controller.Flush(), controller.SetReadDeadline(time.Now().Add(discardTimeout))) == nil {
+		_, _ = io.Copy(io.Discard, request.Body)
+	}
+}
+
+func writeErrorWithStatus(writer http.ResponseWriter, status int, err *api.Error) {
+	// An api.Error has only strings and an integer, so it always encodes.
+	_ = writeJSON(writer, status, errorBody{err})
+}
+
+// writeResult answers with value as JSON, unless err is set.
+func writeResult(writer http.ResponseWriter, value any, err error) error {
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, value)
+}
+
+func writeJSON(writer http.ResponseWriter, status int, value any) error {
+	body, err := json.Marshal(value)
+	if err == nil {
+		writeBody(writer, status, "application/json", append(body, '\n'))
+	}
+	return err
+}
+
+// writeBody ignores write errors, which mean that the client is gone.
+func writeBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
+	writer.Header().Set("Content-Type", contentType)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	writer.WriteHeader(status)
+	_, _ = deadlineWriter{writer}.Write(body)
+}
+
+// deadlineWriter gives each write its own writeTimeout.
+type deadlineWriter struct{ writer http.ResponseWriter }
+
+func (w deadlineWriter) Write(chunk []byte) (int, error) {
+	_ = http.NewResponseController(w.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+	return w.writer.Write(chunk)
+}

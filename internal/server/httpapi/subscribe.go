@@ -1,0 +1,133 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"mime"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/eventjson"
+	"github.com/kolvana/realmlog/internal/notify"
+)
+
+// keepaliveInterval separates the comments that keep proxies from closing an idle subscription.
+const keepaliveInterval = 15 * time.Second
+
+func acceptsEventStream(request *http.Request) bool {
+	for item := range strings.SplitSeq(strings.Join(request.Header.Values("Accept"), ","), ",") {
+		if mediaType, _, _ := mime.ParseMediaType(item); mediaType == "text/event-stream" {
+			return request.Method == http.MethodGet
+		}
+	}
+	return false
+}
+
+// parseLastEventID returns fallback if request does not resume a subscription.
+func parseLastEventID(request *http.Request, parameters *query, isBackward bool, fallback int64) int64 {
+	if isBackward {
+		parameters.fail("direction must be forward in a subscription")
+	}
+	return parameters.parseNumber("Last-Event-ID", request.Header.Get("Last-Event-ID"), fallback)
+}
+
+// subscribeToStream reads once before it answers, so that a refusal has its HTTP status.
+func (h *handler) subscribeToStream(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadStreamRequest) error {
+	selection.From = api.Version(parseLastEventID(request, parameters, selection.Backward, int64(selection.From)-1) + 1)
+	probe := selection
+	probe.MinPosition = 0
+	page, err := callRead(request.Context(), parameters, h.backend.ReadStream, probe)
+	if err != nil && api.CodeOf(err) != api.CodeNotFound {
+		return err
+	}
+	if page.Sealed && selection.From > page.LastVersion {
+		// This status tells an EventSource not to reconnect.
+		writer.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	selection.Wait = true
+	sendPages(request.Context(), writer, api.ReadStreamPages(request.Context(), h.backend, selection),
+		func(page api.StreamPage) []api.Event { return page.Events },
+		func(event *api.Event) uint64 { return uint64(event.Version) })
+	return nil
+}
+
+// subscribeToEvents is subscribeToStream for a replay.
+func (h *handler) subscribeToEvents(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadEventsRequest) error {
+	selection.After = api.Cursor(parseLastEventID(request, parameters, selection.Backward, int64(selection.After)))
+	probe := selection
+	probe.MinPosition = 0
+	if _, err := callRead(request.Context(), parameters, h.backend.ReadEvents, probe); err != nil {
+		return err
+	}
+	selection.Wait = true
+	sendPages(request.Context(), writer, api.ReplayPages(request.Context(), h.backend, selection),
+		func(page api.EventPage) []api.Event { return page.Events },
+		func(event *api.Event) uint64 { return uint64(event.Cursor) })
+	return nil
+}
+
+// sendPages writes each event as a server-sent event, and a final error as one of type "error".
+func sendPages[Page any](ctx context.Context, writer http.ResponseWriter, pages iter.Seq2[Page, error], extractEvents func(Page) []api.Event, extractID func(*api.Event) uint64) {
+	writer.Header().Set("Content-Type", "text/event-stream")
+	writer.Header().Set("Cache-Control", "no-store")
+	stream := &eventStream{writer: writer}
+	// This flushes the headers.
+	stream.send(func(io.Writer) error { return nil })
+	defer stream.startKeepalives(ctx)()
+	encode := func(buffer []byte, event *api.Event) []byte {
+		buffer = strconv.AppendUint(append(buffer, "id: "...), extractID(event), 10)
+		return append(eventjson.AppendEventLine(append(buffer, "\ndata: "...), event), "\n\n"...)
+	}
+	for page, err := range pages {
+		if err != nil && ctx.Err() == nil {
+			body, _ := json.Marshal(errorBody{api.AsError(err, api.CodeInternal)})
+			stream.sendText(fmt.Sprintf("event: error\ndata: %s\n\n", body))
+		}
+		if err != nil || !stream.send(func(output io.Writer) error { return eventjson.WriteEvents(output, extractEvents(page), encode) }) {
+			return
+		}
+	}
+}
+
+// eventStream serializes the writes to a text/event-stream response.
+type eventStream struct {
+	mutex  sync.Mutex
+	writer http.ResponseWriter
+}
+
+// send calls write, flushes, and reports whether the client is still connected.
+func (s *eventStream) send(write func(io.Writer) error) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return write(deadlineWriter{s.writer}) == nil && http.NewResponseController(s.writer).Flush() == nil
+}
+
+func (s *eventStream) sendText(text string) {
+	s.send(func(output io.Writer) error {
+		_, err := io.WriteString(output, text)
+		return err
+	})
+}
+
+// startKeepalives sends comments until the returned function is called.
+func (s *eventStream) startKeepalives(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for notify.Sleep(ctx, keepaliveInterval) == nil {
+			s.sendText(": keepalive\n")
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
