@@ -1,0 +1,129 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+)
+
+// appendDoubling is append with a growth factor of 2, which leaves a fifth of the garbage for large slices.
+func appendDoubling[T any](items []T, item T) []T {
+	if len(items) == cap(items) {
+		items = append(make([]T, 0, max(16, 2*len(items))), items...)
+	}
+	return append(items, item)
+}
+
+// nameID numbers the distinct names of a dictionary in order of first use, from 0.
+type nameID uint32
+
+// dictionary holds one name, a stream or a type, for each event of a memtable.
+// Apart from table it is append-only, so a copy is a snapshot. It has no
+// pointers for the garbage collector to trace.
+type dictionary struct {
+	// table holds the high half of a name's hash, then its nameID plus 1.
+	table    hashTable
+	names    []byte
+	nameEnds []uint32
+	// eventNames is indexed by the offset of an event in the memtable.
+	eventNames []nameID
+}
+
+func (d *dictionary) lookupName(id nameID) []byte {
+	if id == 0 {
+		return d.names[:d.nameEnds[0]]
+	}
+	return d.names[d.nameEnds[id-1]:d.nameEnds[id]]
+}
+
+func (d *dictionary) findName(name string, hash uint64) (nameID, bool) {
+	for slot := d.table.selectSlot(hash); d.table.slots[slot] != 0; slot = d.table.nextSlot(slot) {
+		word := d.table.slots[slot]
+		if id := nameID(word) - 1; word>>32 == hash>>32 && string(d.lookupName(id)) == name {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// addEvent records name, which it copies, for the next event.
+func (d *dictionary) addEvent(name string, hash uint64) nameID {
+	id, found := d.findName(name, hash)
+	if !found {
+		id = nameID(len(d.nameEnds))
+		if len(d.names)+len(name) > cap(d.names) {
+			d.names = slices.Grow(d.names, len(d.names)+len(name))
+		}
+		d.names = append(d.names, name...)
+		d.nameEnds = appendDoubling(d.nameEnds, uint32(len(d.names)))
+		d.table.insert(hash>>32<<32 | uint64(id+1))
+	}
+	d.eventNames = appendDoubling(d.eventNames, id)
+	return id
+}
+
+func (d *dictionary) countBytes() int {
+	return 8*len(d.table.slots) + cap(d.names) + 4*cap(d.nameEnds) + 4*cap(d.eventNames)
+}
+
+// sortNames returns all IDs in the byte order of their names.
+func (d *dictionary) sortNames() []nameID {
+	words := make([]uint64, len(d.nameEnds))
+	for id := range words {
+		words[id] = uint64(id)
+	}
+	d.sortFromByte(words, 0)
+	ids := make([]nameID, len(words))
+	for rank, word := range words {
+		ids[rank] = nameID(word)
+	}
+	return ids
+}
+
+// sortFromByte sorts words, whose low halves are IDs of names that are equal
+// before offset. It packs the next four bytes of each name into the high half
+// and sorts integers, which avoids a cache miss for each comparison.
+func (d *dictionary) sortFromByte(words []uint64, offset int) {
+	if len(words) < 8 || offset >= maxKeyBytes {
+		slices.SortFunc(words, func(a, b uint64) int { return bytes.Compare(d.lookupName(nameID(a)), d.lookupName(nameID(b))) })
+		return
+	}
+	for wordIndex, word := range words {
+		var digits [4]byte
+		name := d.lookupName(nameID(word))
+		copy(digits[:], name[min(offset, len(name)):])
+		words[wordIndex] = uint64(binary.BigEndian.Uint32(digits[:]))<<32 | uint64(nameID(word))
+	}
+	slices.Sort(words)
+	for len(words) > 0 {
+		count := 1
+		for count < len(words) && words[count]>>32 == words[0]>>32 {
+			count++
+		}
+		d.sortFromByte(words[:count], offset+4)
+		words = words[count:]
+	}
+}
+
+// visitPostingLists calls visit for each name in byte order, with the ascending offsets of its events.
+func (d *dictionary) visitPostingLists(visit func(id nameID, offsets []uint32)) {
+	ids := d.sortNames()
+	ends := make([]uint32, len(ids))
+	for _, id := range d.eventNames {
+		ends[id]++
+	}
+	start := uint32(0)
+	for _, id := range ids {
+		start, ends[id] = start+ends[id], start
+	}
+	offsets := make([]uint32, len(d.eventNames))
+	for offset, id := range d.eventNames {
+		offsets[ends[id]] = uint32(offset)
+		ends[id]++
+	}
+	start = 0
+	for _, id := range ids {
+		visit(id, offsets[start:ends[id]])
+		start = ends[id]
+	}
+}

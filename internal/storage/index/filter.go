@@ -1,0 +1,82 @@
+package index
+
+import "math/bits"
+
+const (
+	// filterBitsPerKey gives about 1% false positives. See journal/event-id-index.md.
+	filterBitsPerKey = 10
+	filterBlockWords = 8
+)
+
+// filter is a split-block Bloom filter: a key sets one bit in each word of one
+// 64-byte block. The block number rises with the hash, so adding sorted hashes
+// writes memory sequentially, and adjacent blocks can be combined.
+type filter struct{ region[uint64] }
+
+// probe is a hash with its bit pattern, computed once for all filters.
+type probe struct {
+	hash  uint64
+	masks [filterBlockWords]uint64
+}
+
+func (p *probe) setHash(hash uint64) {
+	high, low := bits.Mul64(hash^0x2d358dccaa6c78a5, 0x9e3779b97f4a7c15)
+	pattern := high ^ low
+	p.hash = hash
+	for wordIndex := range p.masks {
+		p.masks[wordIndex] = 1 << (pattern & 63)
+		pattern >>= 8
+	}
+}
+
+func countFilterBlocks(keyCount int) int { return keyCount*filterBitsPerKey/(64*filterBlockWords) + 1 }
+
+func newFilter(blockCount int) filter {
+	return filter{allocateRegion[uint64](blockCount * filterBlockWords)}
+}
+
+// maxShrinkFactor is the largest factor by which shrink reduces a filter.
+const maxShrinkFactor = 24
+
+// newShrinkableFilter returns a filter for at most keyCount keys on which shrink can be called.
+func newShrinkableFilter(keyCount int) filter {
+	return newFilter((countFilterBlocks(keyCount)/maxShrinkFactor + 1) * maxShrinkFactor)
+}
+
+func (f *filter) selectBlock(hash uint64) *[filterBlockWords]uint64 {
+	blockIndex, _ := bits.Mul64(hash, uint64(len(f.items)/filterBlockWords))
+	return (*[filterBlockWords]uint64)(f.items[blockIndex*filterBlockWords:])
+}
+
+func (f *filter) add(hash uint64) {
+	var p probe
+	p.setHash(hash)
+	block := f.selectBlock(hash)
+	for wordIndex := range block {
+		block[wordIndex] |= p.masks[wordIndex]
+	}
+}
+
+// mayContain has no branch per word, so that the cache misses of consecutive calls overlap.
+func (f *filter) mayContain(p *probe) bool {
+	b, m := f.selectBlock(p.hash), &p.masks
+	return m[0]&^b[0]|m[1]&^b[1]|m[2]&^b[2]|m[3]&^b[3]|m[4]&^b[4]|m[5]&^b[5]|m[6]&^b[6]|m[7]&^b[7] == 0
+}
+
+// shrink reduces the filter to about the size that its actual keyCount needs.
+func (f *filter) shrink(keyCount int) {
+	blockCount := len(f.items) / filterBlockWords
+	factor := min(maxShrinkFactor, blockCount/countFilterBlocks(keyCount))
+	for factor > 1 && blockCount%factor != 0 {
+		factor--
+	}
+	if factor <= 1 {
+		return
+	}
+	smaller := newFilter(blockCount / factor)
+	for wordIndex, word := range f.items {
+		smaller.items[wordIndex/filterBlockWords/factor*filterBlockWords+wordIndex%filterBlockWords] |= word
+	}
+	f.free()
+	*f = smaller
+}

@@ -1,0 +1,179 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// ResourceOptions sizes what the indexes of one node share. A zero field selects its default.
+type ResourceOptions struct {
+	// PageCacheBytes bounds the cached pages of posting lists. The default is 16 MiB.
+	PageCacheBytes int64
+	// HeadCacheBytes bounds the cached stream heads of each index with IDs. The
+	// default of 96 MiB holds 2 million streams with names of 25 bytes.
+	HeadCacheBytes int64
+	// MemtableBytes bounds the sum of the memtables that take events. The default is 128 MiB.
+	MemtableBytes int64
+	// MemtableEvents bounds one memtable. The default is 524,288.
+	MemtableEvents int
+	// MaxOpenFiles bounds the index files that are kept open. The default is 128.
+	MaxOpenFiles int
+}
+
+// Resources holds the caches, the memtable budget and the background
+// maintenance that all indexes of a node share.
+type Resources struct {
+	options ResourceOptions
+	// maxFrozenBytes bounds the memtables that are kept while flushes fail.
+	maxFrozenBytes int64
+	pages          *lru.Cache[pageKey, []byte]
+	files          *lru.Cache[*run, vfs.File]
+
+	activeBytes, frozenBytes atomic.Int64
+	workAdded                notify.Broadcaster
+	failureLog               rate.Sometimes
+
+	mutex sync.Mutex
+	// indexes is copied on write.
+	indexes []*Index
+}
+
+type pageKey struct {
+	run        *run
+	pageNumber int
+}
+
+// NewResources returns Resources that allocate memory only as it is needed.
+func NewResources(options ResourceOptions) *Resources {
+	options.PageCacheBytes = cmp.Or(options.PageCacheBytes, 16<<20)
+	options.HeadCacheBytes = cmp.Or(options.HeadCacheBytes, 96<<20)
+	options.MemtableBytes = cmp.Or(options.MemtableBytes, 128<<20)
+	options.MemtableEvents = min(cmp.Or(options.MemtableEvents, 1<<19), maxRunEvents)
+	options.MaxOpenFiles = cmp.Or(options.MaxOpenFiles, 128)
+	return &Resources{
+		options: options, maxFrozenBytes: max(options.MemtableBytes, 256<<20),
+		pages:      newCache[pageKey, []byte](int(options.PageCacheBytes/pageBytes), nil),
+		files:      newCache(options.MaxOpenFiles, func(_ *run, file vfs.File) { _ = file.Close() }),
+		failureLog: rate.Sometimes{Interval: time.Minute},
+	}
+}
+
+func newCache[K comparable, V any](itemCount int, onEvict func(K, V)) *lru.Cache[K, V] {
+	cache, _ := lru.NewWithEvict(max(1, itemCount), onEvict) // Fails only for a size below 1.
+	return cache
+}
+
+// readFile reads the file of source through the cache of descriptors.
+func (r *Resources) readFile(source *run, buffer []byte, offset int64) error {
+	if file, found := r.files.Get(source); found {
+		// An eviction may close the file at any time.
+		if _, err := file.ReadAt(buffer, offset); !errors.Is(err, fs.ErrClosed) {
+			return err
+		}
+	}
+	file, err := source.fs.Open(source.path)
+	if err != nil {
+		return err
+	}
+	_, err = file.ReadAt(buffer, offset)
+	if isCached, _ := r.files.ContainsOrAdd(source, file); isCached {
+		_ = file.Close()
+	} else if source.isReleased.Load() {
+		r.files.Remove(source)
+	}
+	return err
+}
+
+func (r *Resources) register(x *Index) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.indexes = append(slices.Clip(r.indexes), x)
+	r.workAdded.Broadcast()
+}
+
+func (r *Resources) unregister(x *Index) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.indexes = slices.DeleteFunc(slices.Clone(r.indexes), func(other *Index) bool { return other == x })
+}
+
+func (r *Resources) listIndexes() []*Index {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.indexes
+}
+
+func (r *Resources) isFull(table *memtable) bool {
+	return table.countEvents() >= r.options.MemtableEvents || table.countBytes() >= r.options.MemtableBytes/3
+}
+
+// enforceBudget freezes the largest memtable if the sum of all exceeds the budget.
+func (r *Resources) enforceBudget() {
+	if r.activeBytes.Load() <= r.options.MemtableBytes {
+		return
+	}
+	if indexes := r.listIndexes(); len(indexes) > 0 {
+		slices.MaxFunc(indexes, func(a, b *Index) int {
+			return cmp.Compare(a.activeBytes.Load(), b.activeBytes.Load())
+		}).freezeActiveMemtable()
+	}
+}
+
+const (
+	maintenanceWorkerCount = 3
+	retryDelay             = 2 * time.Second
+)
+
+// Run maintains the open indexes until ctx is canceled, and then returns nil.
+// It logs and retries failures, because the indexes stay correct without it.
+func (r *Resources) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	// One worker only flushes, so that long merges cannot hold up a writer.
+	workers.Go(func() { r.runWorker(ctx, (*Index).flushIfIdle) })
+	for range maintenanceWorkerCount {
+		workers.Go(func() { r.runWorker(ctx, (*Index).Maintain) })
+	}
+	workers.Wait()
+	return nil
+}
+
+// runWorker calls step for the indexes in turn, and sleeps while none has work.
+// It skips an index for retryDelay after a failure.
+func (r *Resources) runWorker(ctx context.Context, step func(*Index) (bool, error)) {
+	var failed []*Index
+	var retry <-chan time.Time
+	for ctx.Err() == nil {
+		// A step that works changes a list of spans, which closes workAdded.
+		workAdded := r.workAdded.Changed()
+		for _, x := range r.listIndexes() {
+			if ctx.Err() != nil || slices.Contains(failed, x) {
+				continue
+			}
+			if _, err := step(x); err != nil {
+				r.failureLog.Do(func() { slog.Warn("index maintenance failed and will be retried", "error", err) })
+				if failed = append(failed, x); retry == nil {
+					retry = time.After(retryDelay)
+				}
+			}
+		}
+		select {
+		case <-workAdded:
+		case <-retry:
+			failed, retry = nil, nil
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package index
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// runContent is the input of a new run: a frozen memtable or adjacent runs.
+type runContent interface {
+	// countMaxStreams returns an upper bound on the count of distinct streams.
+	countMaxStreams() int
+	// writeChunks calls addChunk in order of key and position.
+	writeChunks(writer *runWriter) error
+	// writeIDs calls addID in ascending order.
+	writeIDs(writer *runWriter) error
+}
+
+// runWriter writes the sections of a run file and fills in the run's footer and filters.
+type runWriter struct {
+	run   *run
+	pages pageWriter
+	tree  treeWriter
+	// pending is the incomplete last chunk of key.
+	key, value []byte
+	pending    chunk
+	idPage     []uint64
+}
+
+// addChunk copies its arguments and joins small adjacent chunks of one key.
+func (w *runWriter) addChunk(key []byte, next *chunk) {
+	isSameKey := bytes.Equal(key, w.key)
+	if isSameKey && w.pending.tryExtend(next) {
+		return
+	}
+	w.writePendingChunk()
+	deltas := append(w.pending.deltas[:0], next.deltas...)
+	w.pending = *next
+	w.pending.deltas = deltas
+	if !isSameKey {
+		if key[0] == streamKind {
+			w.recordStream(key)
+		}
+		w.key = append(w.key[:0], key...)
+	}
+}
+
+// recordStream is called while w.key is still the previous key.
+func (w *runWriter) recordStream(key []byte) {
+	r := w.run
+	if r.streamCount++; r.streamCount == 1 {
+		r.commonPrefix = string(key[1:])
+	} else {
+		r.commonPrefix = r.commonPrefix[:countSharedBytes(w.key[1:][:len(r.commonPrefix)], key[1:])]
+	}
+	if r.streamFilter.items != nil {
+		r.streamFilter.add(xxh3.Hash(key[1:]))
+	}
+}
+
+func (w *runWriter) writePendingChunk() {
+	if w.pending.count > 0 {
+		w.value = w.pending.appendValue(w.value[:0])
+		w.tree.add(0, &treeEntry{key: w.key, position: w.pending.first, version: w.pending.firstVersion, value: w.value})
+	}
+}
+
+func (w *runWriter) addID(entry uint64) {
+	w.run.idFilter.add(entry &^ idOffsetMask)
+	if w.idPage = append(w.idPage, entry); len(w.idPage) == wordsPerPage {
+		w.writeIDPage()
+	}
+}
+
+func (w *runWriter) writeIDPage() {
+	if len(w.idPage) > 0 {
+		w.run.fences.items[w.pages.pageCount-w.run.treePageCount] = w.idPage[0]
+		w.pages.writeWords(w.idPage)
+		w.idPage = w.idPage[:0]
+	}
+}
+
+func (w *runWriter) writeSections(content runContent, indexIDs bool) error {
+	r := w.run
+	if indexIDs {
+		r.streamFilter = newShrinkableFilter(content.countMaxStreams())
+	}
+	if err := content.writeChunks(w); err != nil {
+		return err
+	}
+	w.writePendingChunk()
+	w.tree.finish()
+	r.treePageCount = w.pages.pageCount
+	if !indexIDs {
+		return nil
+	}
+	r.streamFilter.shrink(r.streamCount)
+	r.streamFilterBlocks = len(r.streamFilter.items) / filterBlockWords
+	r.allocateIDSections()
+	if err := content.writeIDs(w); err != nil {
+		return err
+	}
+	w.writeIDPage()
+	for _, section := range r.listResidentSections() {
+		w.pages.writeWords(section.items)
+	}
+	return nil
+}
+
+func (x *Index) writeRunFile(file vfs.File, r *run, content runContent) error {
+	writer := runWriter{run: r, pages: pageWriter{file: file, salt: r.computeSalt(), checkOpen: x.checkOpen}}
+	writer.tree = treeWriter{pages: &writer.pages, base: r.first}
+	if err := writer.writeSections(content, x.indexIDs); err != nil {
+		return err
+	}
+	if writer.pages.flush(); writer.pages.err != nil {
+		return writer.pages.err
+	}
+	if _, err := file.WriteAt(r.encode(), int64(writer.pages.pageCount)*pageBytes); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// createRun durably writes a run for bounds. After a failure it leaves no file, so it can be retried.
+func (x *Index) createRun(bounds extent, content runContent) (*run, error) {
+	mark, err := x.source.MarkAt(bounds.last)
+	if err != nil {
+		return nil, err
+	}
+	if err := x.fs.MkdirAll(x.directory); err != nil {
+		return nil, err
+	}
+	r := x.newRun(runName{extent: bounds, sequence: x.lastSequence.Add(1)}.String())
+	r.extent, r.chainHash = bounds, mark.Hash
+	temporaryPath := r.path + temporarySuffix
+	file, err := x.fs.Create(temporaryPath)
+	if err != nil {
+		return nil, err
+	}
+	if err = errors.Join(x.writeRunFile(file, r, content), file.Close()); err == nil {
+		err = x.fs.Rename(temporaryPath, r.path)
+	}
+	if err == nil {
+		err = x.fs.SyncDir(filepath.Dir(r.path))
+	}
+	if err != nil {
+		r.remove()
+		return nil, fmt.Errorf("write index file %s: %w", r.path, errors.Join(err, x.fs.Remove(temporaryPath)))
+	}
+	return r, nil
+}
+
+func (m *memtable) countMaxStreams() int { return len(m.states) }
+
+func (m *memtable) writeChunks(writer *runWriter) error {
+	var key []byte
+	m.streams.visitPostingLists(func(id nameID, offsets []uint32) {
+		key = append(append(key[:0], streamKind), m.streams.lookupName(id)...)
+		head := m.states[id].head.unpack()
+		posting := chunk{count: 1, firstVersion: head.Version - api.Version(len(offsets))}
+		for _, offset := range offsets {
+			posting.first = m.first + api.Position(offset)
+			posting.firstVersion++
+			posting.last, posting.sealed = posting.first, head.Sealed && posting.firstVersion == head.Version
+			writer.addChunk(key, &posting)
+		}
+	})
+	m.types.visitPostingLists(func(id nameID, offsets []uint32) {
+		key = append(append(key[:0], typeKind), m.types.lookupName(id)...)
+		for _, offset := range offsets {
+			position := m.first + api.Position(offset)
+			writer.addChunk(key, &chunk{first: position, last: position, count: 1})
+		}
+	})
+	return writer.pages.err
+}
+
+func (m *memtable) writeIDs(writer *runWriter) error {
+	for _, entry := range m.ids.sortWords() {
+		writer.addID(entry)
+	}
+	return writer.pages.err
+}

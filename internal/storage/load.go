@@ -1,0 +1,129 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+)
+
+// taskPositions is the length of the aligned ranges into which a read is split.
+// It is a multiple of the usual block length, so that tasks rarely share a block.
+const taskPositions = 1024
+
+// runTasks splits positions into tasks and calls process with the index range
+// of each, on several goroutines, roughly in order, until it returns false.
+func (l *Log) runTasks(positions []api.Position, process func(start, end int) bool) {
+	starts := []int{0}
+	for end := 1; end <= len(positions); end++ {
+		if end == len(positions) || (positions[end]-1)/taskPositions != (positions[end-1]-1)/taskPositions {
+			starts = append(starts, end)
+		}
+	}
+	var startedCount atomic.Int64
+	work := func() {
+		for task := int(startedCount.Add(1)); task < len(starts) && process(starts[task-1], starts[task]); {
+			task = int(startedCount.Add(1))
+		}
+	}
+	var workers sync.WaitGroup
+	// Two tasks are typically a poll of recent events across a boundary.
+	for range min(l.readConcurrency, len(starts)/2) - 1 {
+		workers.Go(work)
+	}
+	work()
+	workers.Wait()
+}
+
+// countInBlock returns the count of leading positions that block holds.
+func countInBlock(block *eventlog.Block, positions []api.Position) int {
+	count := 0
+	for count < len(positions) && block.First() <= positions[count] && positions[count] <= block.Last() {
+		count++
+	}
+	return count
+}
+
+// filterPositions removes, in place, the positions whose events do not satisfy isMatch.
+func (l *Log) filterPositions(positions []api.Position, columns eventlog.Columns, isMatch func(api.Event) bool) ([]api.Position, error) {
+	var failure atomic.Pointer[error]
+	l.runTasks(positions, func(start, end int) bool {
+		for start < end {
+			block, err := l.ReadBlock(positions[start], columns)
+			if err != nil {
+				failure.Store(new(err))
+				return false
+			}
+			for range countInBlock(block, positions[start:end]) {
+				if !isMatch(block.Event(int(positions[start] - block.First()))) {
+					positions[start] = 0
+				}
+				start++
+			}
+		}
+		return true
+	})
+	if err := failure.Load(); err != nil {
+		return nil, *err
+	}
+	return slices.DeleteFunc(positions, func(position api.Position) bool { return position == 0 }), nil
+}
+
+func countPayloadBytes(event *api.Event) int { return len(event.Data) + len(event.Metadata) }
+
+// loadEvents returns the events at positions, up to the one at which their payloads reach maxBytes.
+func (l *Log) loadEvents(positions []api.Position, maxBytes int) ([]api.Event, error) {
+	if len(positions) == 0 {
+		return nil, nil
+	}
+	events := make([]api.Event, len(positions))
+	var loadedBytes atomic.Int64
+	l.runTasks(positions, func(start, end int) bool {
+		for start < end && loadedBytes.Load() < int64(maxBytes) {
+			count, byteCount, err := l.loadFromBlock(positions[start:end], events[start:end])
+			if err != nil {
+				return false
+			}
+			loadedBytes.Add(int64(byteCount))
+			start += count
+		}
+		return start == end
+	})
+	// This pass loads what the tasks left out, so that neither the page nor an error depends on their timing.
+	byteCount := 0
+	for eventIndex := range events {
+		if events[eventIndex].Position == 0 {
+			if _, _, err := l.loadFromBlock(positions[eventIndex:], events[eventIndex:]); err != nil {
+				return nil, err
+			}
+		}
+		if byteCount += countPayloadBytes(&events[eventIndex]); byteCount >= maxBytes {
+			clear(events[eventIndex+1:])
+			return events[:eventIndex+1], nil
+		}
+	}
+	return events, nil
+}
+
+// loadFromBlock fills events for the leading positions that are in one block.
+func (l *Log) loadFromBlock(positions []api.Position, events []api.Event) (count, byteCount int, err error) {
+	block, err := l.ReadBlock(positions[0], eventlog.AllColumns)
+	if err != nil {
+		return 0, 0, err
+	}
+	count = countInBlock(block, positions)
+	for eventIndex, position := range positions[:count] {
+		event := &events[eventIndex]
+		*event = block.Event(int(position - block.First()))
+		if count < block.Len()/2 {
+			event.Stream, event.ID, event.Type = strings.Clone(event.Stream), strings.Clone(event.ID), strings.Clone(event.Type)
+			event.Data, event.Metadata = bytes.Clone(event.Data), bytes.Clone(event.Metadata)
+		}
+		byteCount += countPayloadBytes(event)
+	}
+	return count, byteCount, nil
+}

@@ -1,0 +1,143 @@
+// Package storage combines an event log with its indexes.
+package storage
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/storage/index"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// IndexDirectory is the subdirectory of a log that holds its indexes. It can be deleted at any time.
+const IndexDirectory = "index"
+
+// Options configures a Log.
+type Options struct {
+	// Resources may be nil; the log then has its own, with the defaults.
+	Resources *Resources
+	// IndexIDs enables FindEvent and keeps stream heads in memory.
+	IndexIDs bool
+	// TruncateAfter, if not nil, makes Open remove the events above that position.
+	TruncateAfter *api.Position
+	// SegmentBytes is as in eventlog.Options.
+	SegmentBytes int64
+
+	// hashID replaces index.HashID, to force collisions in tests.
+	hashID func(stream, canonicalID string) uint64
+}
+
+// Head describes the last event of a stream.
+type Head = index.Head
+
+// Log is an event log whose Append, AppendBlock and Truncate also update its
+// indexes. Lookups and reads are safe for concurrent use. One that meets a
+// damaged index file rebuilds it first. An error that wraps codec.ErrCorrupt
+// means that a block of the event log awaits repair.
+type Log struct {
+	*eventlog.Log
+	index           *index.Index
+	source          *indexSource
+	readConcurrency int
+
+	// writeMutex is held while the event log and the index differ, and guards entries.
+	writeMutex sync.Mutex
+	entries    []index.Entry
+}
+
+// Open opens or creates the log in directory. It starts no goroutine.
+func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
+	if options.Resources == nil {
+		options.Resources = NewResources(ResourceOptions{})
+	}
+	events, err := eventlog.Open(fs, directory, eventlog.Options{Cache: options.Resources.blocks, SegmentBytes: options.SegmentBytes})
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{Log: events, source: newIndexSource(events, options), readConcurrency: options.Resources.readConcurrency}
+	if options.TruncateAfter != nil {
+		err = events.Truncate(*options.TruncateAfter)
+	}
+	if err == nil {
+		indexOptions := index.Options{Resources: options.Resources.indexes, IndexIDs: options.IndexIDs}
+		l.index, err = index.Open(fs, filepath.Join(directory, IndexDirectory), l.source, indexOptions)
+	}
+	if err != nil {
+		return nil, errors.Join(err, events.Close())
+	}
+	return l, nil
+}
+
+// EventLog returns the event log, for reading, syncing and repair.
+func (l *Log) EventLog() *eventlog.Log { return l.Log }
+
+// entryBatchCount bounds the memory of Log.entries.
+const entryBatchCount = 256
+
+// Append is eventlog.Log.Append. The versions of each stream must be consecutive.
+func (l *Log) Append(events []api.Event) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.index.CatchUp()
+	if err := l.Log.Append(events); err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(events, entryBatchCount) {
+		l.entries = l.entries[:0]
+		for eventIndex := range batch {
+			l.entries = l.source.appendEntry(l.entries, &batch[eventIndex])
+		}
+		l.index.Append(l.entries)
+		clear(l.entries)
+	}
+	return nil
+}
+
+// AppendBlock is eventlog.Log.AppendBlock.
+func (l *Log) AppendBlock(raw []byte, verifyChain bool) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	defer l.index.CatchUp()
+	return l.Log.AppendBlock(raw, verifyChain)
+}
+
+// Truncate is eventlog.Log.Truncate.
+func (l *Log) Truncate(after api.Position) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.index.Truncate(after)
+	defer l.index.CatchUp() // The events remain if the truncation fails.
+	return l.Log.Truncate(after)
+}
+
+// resolveLimit returns the lesser of limit and the end of the log, once the
+// index has reached it. An event is visible in the event log first.
+func (l *Log) resolveLimit(limit api.Position) api.Position {
+	if limit = min(limit, l.End()); limit <= l.index.End() {
+		return limit
+	}
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.index.CatchUp()
+	return min(limit, l.End())
+}
+
+// SetStable declares that the log is not expected to be truncated below
+// position. Such a truncation is still correct, but may rebuild much of the index.
+func (l *Log) SetStable(position api.Position) { l.index.SetStable(position) }
+
+// Maintain is index.Index.Maintain. Every error is retryable.
+func (l *Log) Maintain() (worked bool, err error) { return l.index.Maintain() }
+
+// ScrubIndexes is index.Index.Scrub.
+func (l *Log) ScrubIndexes(maxBytes int) (done bool, err error) { return l.index.Scrub(maxBytes) }
+
+// Close releases the indexes and closes the event log. It does not sync.
+func (l *Log) Close() error {
+	l.index.Close()
+	return l.Log.Close()
+}

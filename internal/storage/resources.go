@@ -1,0 +1,41 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/storage/index"
+)
+
+// ResourceOptions sizes Resources. A zero field selects its default.
+type ResourceOptions struct {
+	// BlockCacheBytes bounds the cache of decoded blocks. The default is 32 MiB.
+	BlockCacheBytes int64
+	// ReadConcurrency bounds the goroutines that decode blocks for one read. With
+	// 1, as a simulation needs, none is started. The default is half of the
+	// cores, from 2 to 8.
+	ReadConcurrency int
+	Index           index.ResourceOptions
+}
+
+// Resources is what all logs of a node share.
+type Resources struct {
+	blocks          *eventlog.Cache
+	indexes         *index.Resources
+	readConcurrency int
+}
+
+// NewResources returns Resources that allocate memory only as it is needed.
+func NewResources(options ResourceOptions) *Resources {
+	return &Resources{
+		blocks:          eventlog.NewCache(cmp.Or(options.BlockCacheBytes, 32<<20)),
+		indexes:         index.NewResources(options.Index),
+		readConcurrency: cmp.Or(options.ReadConcurrency, min(8, max(2, runtime.GOMAXPROCS(0)/2))),
+	}
+}
+
+// Run maintains the indexes of the open logs until ctx is canceled, and then
+// returns nil. It retries after failures. The logs stay correct without it.
+func (r *Resources) Run(ctx context.Context) error { return r.indexes.Run(ctx) }
