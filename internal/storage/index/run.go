@@ -149,7 +149,7 @@ func (r *run) readCachedPage(pageNumber int) ([]byte, error) {
 	if err := r.readPages(page, pageNumber); err != nil {
 		return nil, err
 	}
-	r.resources.pages.Put(key, page, pageBytes)
+	r.resources.pages.Add(key, page)
 	return page, nil
 }
 
