@@ -49,7 +49,7 @@ func (v *View) ShouldClose(id LinkID) bool {
 		return !v.AcceptsLinks()
 	}
 	best, found := v.findBestUplink(id.Realm)
-	return found && (best.Node != v.Local.Node || best.LinkID != id)
+	return found && best.Open && (best.Node != v.Local.Node || best.LinkID != id)
 }
 
 // NextSerial returns the Serial for a new link to realm. The realm's clock now

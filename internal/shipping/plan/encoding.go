@@ -22,10 +22,8 @@ type Gossip struct {
 // Encode returns the wire form of g.
 func (g *Gossip) Encode() []byte {
 	buffer := append(make([]byte, 0, 256+64*len(g.Mirrors)), formatVersion)
-	buffer = binary.AppendUvarint(codec.AppendBytes(buffer, g.Node), g.BootEpoch)
-	for _, flag := range []bool{g.HasQuorum, g.Whole, g.Eligible, g.Congested} {
-		buffer = codec.AppendBool(buffer, flag)
-	}
+	buffer = appendNumbers(codec.AppendBytes(buffer, g.Node), g.BootEpoch, g.AppliedIndex)
+	buffer = appendFlags(buffer, g.HasQuorum, g.Whole, g.Eligible, g.CatchingUp, g.Congested)
 	buffer = appendList(buffer, g.Removing, codec.AppendBytes)
 	buffer = appendList(buffer, g.Excluded, codec.AppendBytes)
 	buffer = appendList(buffer, g.Mirrors, appendMirror)
@@ -39,8 +37,8 @@ func DecodeGossip(data []byte) (Gossip, error) {
 	return decodeMessage(data, func(reader *codec.Reader) Gossip {
 		return Gossip{
 			Report: Report{
-				Node: reader.Text(), BootEpoch: reader.Uvarint(),
-				HasQuorum: reader.Bool(), Whole: reader.Bool(), Eligible: reader.Bool(), Congested: reader.Bool(),
+				Node: reader.Text(), BootEpoch: reader.Uvarint(), AppliedIndex: reader.Uvarint(),
+				HasQuorum: reader.Bool(), Whole: reader.Bool(), Eligible: reader.Bool(), CatchingUp: reader.Bool(), Congested: reader.Bool(),
 				Removing: readList(reader, (*codec.Reader).Text), Excluded: readList(reader, (*codec.Reader).Text),
 				Mirrors: readList(reader, readMirror), Links: readList(reader, readLink),
 			},
@@ -126,15 +124,22 @@ func appendNumbers(buffer []byte, numbers ...uint64) []byte {
 	return buffer
 }
 
+func appendFlags(buffer []byte, flags ...bool) []byte {
+	for _, flag := range flags {
+		buffer = codec.AppendBool(buffer, flag)
+	}
+	return buffer
+}
+
 func appendMirror(buffer []byte, mirror MirrorReport) []byte {
 	buffer = appendNumbers(codec.AppendBytes(buffer, mirror.Origin), mirror.Generation, uint64(mirror.End), uint64(mirror.Verified))
-	return codec.AppendBool(event.AppendMark(buffer, mirror.Durable), mirror.Receiving)
+	return appendFlags(event.AppendMark(buffer, mirror.Durable), mirror.Receiving, mirror.Damaged)
 }
 
 func readMirror(reader *codec.Reader) MirrorReport {
 	return MirrorReport{
 		Origin: reader.Text(), Generation: reader.Uvarint(), End: readPosition(reader), Verified: readPosition(reader),
-		Durable: event.ReadMark(reader), Receiving: reader.Bool(),
+		Durable: event.ReadMark(reader), Receiving: reader.Bool(), Damaged: reader.Bool(),
 	}
 }
 
@@ -147,12 +152,12 @@ func readLinkID(reader *codec.Reader) LinkID {
 }
 
 func appendLink(buffer []byte, link LinkReport) []byte {
-	buffer = codec.AppendBool(codec.AppendBool(appendLinkID(buffer, link.LinkID), link.Degraded), link.Suspect)
+	buffer = appendFlags(appendLinkID(buffer, link.LinkID), link.Open, link.Degraded, link.Suspect)
 	return appendList(buffer, link.Offers, appendOffer)
 }
 
 func readLink(reader *codec.Reader) LinkReport {
-	return LinkReport{LinkID: readLinkID(reader), Degraded: reader.Bool(), Suspect: reader.Bool(), Offers: readList(reader, readOffer)}
+	return LinkReport{LinkID: readLinkID(reader), Open: reader.Bool(), Degraded: reader.Bool(), Suspect: reader.Bool(), Offers: readList(reader, readOffer)}
 }
 
 func appendOffer(buffer []byte, offer Offer) []byte {

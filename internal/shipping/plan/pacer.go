@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -36,8 +37,8 @@ type LoadSample struct {
 	CommitIndex, AppliedIndex  uint64
 	// PacedBytes is the cumulative count of catch-up bytes on this node.
 	PacedBytes uint64
-	// PeersCongested is View.ArePeersCongested.
-	PeersCongested bool
+	// PeersCatchingUp and PeersCongested come from the View methods of the same names.
+	PeersCatchingUp, PeersCongested bool
 }
 
 // Pacer sets a node's catch-up rate by feedback. It learns the latency of live
@@ -64,8 +65,10 @@ func (p *Pacer) Rate() float64 {
 // IsCongested reports whether this node's live work is slower than its baseline during a catch-up.
 func (p *Pacer) IsCongested() bool { return p.congested }
 
-// IsActive reports whether a catch-up was running at the last Step.
-func (p *Pacer) IsActive() bool { return p.rate != 0 }
+// IsCatchingUp reports whether this node had recently paced a transfer at the last Step.
+func (p *Pacer) IsCatchingUp() bool {
+	return p.rate != 0 && p.previousAt.Sub(p.activeAt) < catchUpPause
+}
 
 // Step adjusts the rate. It ignores a call within PacerInterval of the last.
 func (p *Pacer) Step(now time.Time, sample LoadSample) {
@@ -79,7 +82,7 @@ func (p *Pacer) Step(now time.Time, sample LoadSample) {
 	if usedRate > 0 {
 		p.activeAt = now
 	}
-	if now.Sub(p.activeAt) >= catchUpPause {
+	if now.Sub(p.activeAt) >= catchUpPause && !sample.PeersCatchingUp {
 		p.rate, p.congested = 0, false
 		if hasLiveWork {
 			p.updateBaselines(sample, elapsed, idleBaselineTime)
@@ -119,6 +122,11 @@ func (p *Pacer) updateBaselines(sample LoadSample, elapsed, timeConstant time.Du
 		}
 		p.baselines[index] += weight * (float64(latency) - p.baselines[index])
 	}
+}
+
+// ArePeersCatchingUp reports whether another node of the realm paces a transfer.
+func (v *View) ArePeersCatchingUp() bool {
+	return slices.ContainsFunc(v.Reports, func(report *Report) bool { return report.CatchingUp && report != v.Local })
 }
 
 // ArePeersCongested reports whether congestion on other nodes slows commits: on

@@ -130,3 +130,8 @@ func matchesAny(patterns []string, realm string) bool {
 		return matched
 	})
 }
+
+// IsRelayed reports whether origin is configured to be mirrored through an uplink.
+func (p *Policy) IsRelayed(origin string) bool {
+	return slices.ContainsFunc(p.Uplinks, func(uplink Uplink) bool { return slices.Contains(uplink.Mirrors, origin) })
+}

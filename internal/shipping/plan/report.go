@@ -13,12 +13,16 @@ import (
 type Report struct {
 	Node      string
 	BootEpoch uint64
+	// AppliedIndex is a recent Raft index that the node has applied.
+	AppliedIndex uint64
 	// HasQuorum is true if the node is confirmed and has recently known a leader.
 	HasQuorum bool
 	// Whole is true once the node has held every mirror up to the watermarks that it found at boot.
 	Whole bool
 	// Eligible is true if the node can carry a link without degrading it.
 	Eligible bool
+	// CatchingUp is true while the node paces a transfer.
+	CatchingUp bool
 	// Congested is true while the node's live work is slower than without catch-up.
 	Congested bool
 	// Removing lists the members that this node is about to remove, and Excluded
@@ -41,6 +45,8 @@ type MirrorReport struct {
 	Verified api.Position
 	// Receiving is true while the node takes Origin from a link.
 	Receiving bool
+	// Damaged is true while the copy has blocks that await repair.
+	Damaged bool
 }
 
 // LinkID identifies a link at one of its ends.
@@ -57,6 +63,8 @@ type LinkID struct {
 // LinkReport describes a link that a node carries.
 type LinkReport struct {
 	LinkID
+	// Open is true once the other end has sent its first Advertisement.
+	Open bool
 	// Degraded is true if the node at either end is cut off from its realm's majority.
 	Degraded bool
 	// Suspect is true if the other end is late in answering.
@@ -124,6 +132,6 @@ func (r *Report) findCopy(origin Origin) MirrorReport {
 func (r *Report) Holds(origins []Origin) bool {
 	return !slices.ContainsFunc(origins, func(origin Origin) bool {
 		mirror := r.findCopy(origin)
-		return min(mirror.Durable.Position, mirror.Verified) < origin.Watermark.Position
+		return mirror.Damaged || min(mirror.Durable.Position, mirror.Verified) < origin.Watermark.Position
 	})
 }

@@ -110,14 +110,3 @@ func (v *View) JudgeFork(origin Origin, source Source, position api.Position, at
 	}
 	return ForkRetry
 }
-
-// ChooseTruncation returns the position to keep in a mirror that is wrong at
-// position. A node that has verified nothing since boot does not know where the
-// histories part, and steps back further with each of its consecutive attempts.
-func ChooseTruncation(verified, position api.Position, attempts int) api.Position {
-	if verified > 0 && verified < position {
-		return verified
-	}
-	step := api.Position(1) << min(10+4*attempts, 62)
-	return position - min(position, step)
-}

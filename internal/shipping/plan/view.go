@@ -82,7 +82,7 @@ func (v *View) FindReport(node string) *Report {
 // IsConnected reports whether any node has a link with realm that is answering.
 func (v *View) IsConnected(realm string) bool {
 	for link := range v.Links() {
-		if link.Realm == realm && !link.Suspect {
+		if link.Realm == realm && link.Open && !link.Suspect {
 			return true
 		}
 	}

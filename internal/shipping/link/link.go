@@ -1,0 +1,280 @@
+// Package link runs the connections between two realms.
+package link
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/shipping/mux"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+const (
+	// bulkWindowBytes exceeds every credit window, so that log transfer alone controls the flow.
+	bulkWindowBytes       = 32 << 20
+	maxAdvertisementBytes = 1 << 20
+	maxNodeNameBytes      = 1024
+	// drainTimeout is how long a replaced link waits for its forwarded appends.
+	drainTimeout = 3 * time.Second
+	// permanentStreamCount counts the advertisement streams, one in each direction.
+	permanentStreamCount = 2
+)
+
+const (
+	kindAdvertisements mux.Kind = iota + 1
+	kindForward
+	kindMove
+	kindTransfer
+)
+
+var (
+	errSilent = errors.New("no answer to keepalives")
+	// ErrRetired ends a link on which Retire was called.
+	ErrRetired = errors.New("link was retired by this node")
+)
+
+// Handler is the node's side of a Link.
+type Handler interface {
+	// Advertise returns what to tell the other end now.
+	Advertise(link *Link) plan.Advertisement
+	// HandleChange is called when the link's Advertisement or IsSuspect has changed.
+	HandleChange(link *Link)
+	// HandleMove is called when the other end asks for a link to its node instead.
+	HandleMove(link *Link, node string)
+	// ServeForward and ServeTransfer serve the other end's Forward and OpenTransfer.
+	ServeForward(ctx context.Context, link *Link, stream *mux.Stream)
+	ServeTransfer(ctx context.Context, link *Link, stream *mux.Stream)
+}
+
+// Link is two connections that one realm dialed and both use alike. The control
+// connection carries advertisements and forwarded appends, which therefore never
+// wait behind the log transfers on the bulk connection. If one fails, both end.
+type Link struct {
+	ID     plan.LinkID
+	Remote transport.Identity
+	// Mirrors are the third realms that the other end asked for. They are not yet authorized.
+	Mirrors []string
+
+	conns          [plan.ConnectionCount]*transport.Conn
+	greeting       greeting
+	roundTrip      time.Duration
+	bytesPerSecond float64
+	// control and bulk are set before the first advertisement is.
+	control, bulk *mux.Session
+	advertisement atomic.Pointer[plan.Advertisement]
+	receivedAt    atomic.Pointer[time.Time]
+	suspect       atomic.Bool
+	retire        func()
+	retired       chan struct{}
+}
+
+func newLink(conns [plan.ConnectionCount]*transport.Conn, dialed bool, serial uint64) *Link {
+	remote := conns[plan.ControlConnection].Remote
+	link := &Link{ID: plan.LinkID{Realm: remote.Realm, Dialed: dialed, Serial: serial}, Remote: remote, conns: conns, retired: make(chan struct{})}
+	link.retire = sync.OnceFunc(func() { close(link.retired) })
+	link.receivedAt.Store(new(time.Now()))
+	return link
+}
+
+// Advertisement returns the other end's last advertisement. While it is nil,
+// Forward, OpenTransfer and RequestMove fail.
+func (l *Link) Advertisement() *plan.Advertisement { return l.advertisement.Load() }
+
+// Silence returns the time since the other end was last heard.
+func (l *Link) Silence() time.Duration { return time.Since(*l.receivedAt.Load()) }
+
+// IsSuspect reports whether the other end is late in answering.
+func (l *Link) IsSuspect() bool { return l.suspect.Load() }
+
+// Retire ends the link's transfers now, and the link once its forwarded appends are answered.
+func (l *Link) Retire() { l.retire() }
+
+// IsRetired reports whether the link has been retired or has failed.
+func (l *Link) IsRetired() bool {
+	select {
+	case <-l.retired:
+		return true
+	default:
+		return false
+	}
+}
+
+func (l *Link) checkOpen() error {
+	if l.Advertisement() == nil || l.IsRetired() {
+		return fmt.Errorf("%w: the link to realm %q is not open", mux.ErrNotSent, l.ID.Realm)
+	}
+	return nil
+}
+
+// Forward calls the other end's ServeForward, with the errors of mux.Session.Call.
+func (l *Link) Forward(ctx context.Context, request []byte, maxResponseBytes int) ([]byte, error) {
+	if err := l.checkOpen(); err != nil {
+		return nil, err
+	}
+	return l.control.Call(ctx, kindForward, request, maxResponseBytes)
+}
+
+// OpenTransfer returns a stream to the other end's ServeTransfer.
+func (l *Link) OpenTransfer() (*mux.Stream, error) {
+	if err := l.checkOpen(); err != nil {
+		return nil, err
+	}
+	return l.bulk.Open(kindTransfer)
+}
+
+// RequestMove asks the dialing end to replace this link with one to node.
+func (l *Link) RequestMove(node string) error {
+	if err := l.checkOpen(); err != nil {
+		return err
+	}
+	stream, err := l.control.Open(kindMove)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return stream.WriteMessage([]byte(node))
+}
+
+// Run serves the link until it fails, it is retired or ctx is done, and returns the cause.
+func (l *Link) Run(ctx context.Context, handler Handler) error {
+	greetingErr := l.sendGreetings()
+	l.control = mux.NewSession(l.conns[plan.ControlConnection], mux.Options{Dialed: l.ID.Dialed})
+	l.bulk = mux.NewSession(l.conns[plan.BulkConnection], mux.Options{Dialed: l.ID.Dialed, WindowBytes: bulkWindowBytes, BytesPerSecond: l.bytesPerSecond})
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	controlCtx, closeControl := context.WithCancel(ctx)
+	defer closeControl()
+	activeCtx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	if greetingErr != nil {
+		fail(greetingErr)
+	}
+	running.Go(func() {
+		fail(l.control.Serve(controlCtx, map[mux.Kind]mux.Handler{
+			kindAdvertisements: func(_ context.Context, stream *mux.Stream) { fail(l.receiveAdvertisements(stream, handler)) },
+			kindForward:        func(ctx context.Context, stream *mux.Stream) { handler.ServeForward(ctx, l, stream) },
+			kindMove:           func(_ context.Context, stream *mux.Stream) { l.receiveMove(stream, handler) },
+		}))
+	})
+	running.Go(func() {
+		fail(l.bulk.Serve(activeCtx, map[mux.Kind]mux.Handler{
+			kindTransfer: func(ctx context.Context, stream *mux.Stream) { handler.ServeTransfer(ctx, l, stream) },
+		}))
+	})
+	advertisementDue := make(chan struct{}, 1)
+	running.Go(func() { fail(l.sendAdvertisements(controlCtx, advertisementDue, handler)) })
+
+	fail(l.monitor(activeCtx, advertisementDue, handler))
+	l.Retire()
+	handler.HandleChange(l)
+	if !errors.Is(context.Cause(activeCtx), errSilent) && !l.IsSuspect() {
+		l.drainForwards(ctx)
+	}
+	return context.Cause(activeCtx)
+}
+
+func (l *Link) sendGreetings() (err error) {
+	if l.ID.Dialed {
+		for _, conn := range l.conns {
+			err = errors.Join(err, writeGreeting(conn, l.greeting))
+		}
+	}
+	return err
+}
+
+// monitor sends keepalives until the link must end.
+func (l *Link) monitor(ctx context.Context, advertisementDue chan<- struct{}, handler Handler) error {
+	liveness := plan.NewLiveness(time.Now(), l.ID.Dialed, l.roundTrip)
+	sessions := [plan.ConnectionCount]*mux.Session{l.control, l.bulk}
+	ticker := time.NewTicker(plan.LivenessInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-l.retired:
+			return ErrRetired
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		var traffic [plan.ConnectionCount]plan.Traffic
+		for index, session := range sessions {
+			traffic[index].Sent, traffic[index].Received = session.Traffic()
+		}
+		now := time.Now()
+		verdict := liveness.Step(now, traffic)
+		if verdict.Failed {
+			return errSilent
+		}
+		l.receivedAt.Store(new(now.Add(-liveness.Silence(now))))
+		for index, session := range sessions {
+			if verdict.Ping[index] {
+				session.Ping()
+			}
+		}
+		if l.suspect.Swap(verdict.Suspect) != verdict.Suspect {
+			handler.HandleChange(l)
+		}
+		notify.Signal(advertisementDue)
+	}
+}
+
+func (l *Link) drainForwards(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	for !l.control.IsClosed() && notify.Sleep(ctx, plan.LivenessInterval+l.roundTrip) == nil && l.control.StreamCount() > permanentStreamCount {
+		continue
+	}
+}
+
+func (l *Link) sendAdvertisements(ctx context.Context, due <-chan struct{}, handler Handler) error {
+	stream, err := l.control.Open(kindAdvertisements)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	var sent []byte
+	for {
+		advertisement := handler.Advertise(l)
+		if message := advertisement.Encode(); !bytes.Equal(message, sent) {
+			if err := stream.WriteMessage(message); err != nil {
+				return err
+			}
+			sent = message
+		}
+		select {
+		case <-due:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (l *Link) receiveAdvertisements(stream *mux.Stream, handler Handler) error {
+	for {
+		message, err := stream.ReadMessage(maxAdvertisementBytes)
+		if err != nil {
+			return err
+		}
+		advertisement, err := plan.DecodeAdvertisement(message)
+		if err != nil {
+			return fmt.Errorf("advertisement: %w", err)
+		}
+		l.receivedAt.Store(new(time.Now()))
+		l.advertisement.Store(&advertisement)
+		handler.HandleChange(l)
+	}
+}
+
+func (l *Link) receiveMove(stream *mux.Stream, handler Handler) {
+	if node, err := stream.ReadMessage(maxNodeNameBytes); err == nil && l.ID.Dialed {
+		handler.HandleMove(l, string(node))
+	}
+}

@@ -1,0 +1,152 @@
+package mux
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/yamux"
+
+	"github.com/kolvana/realmlog/internal/codec"
+)
+
+const (
+	// maxFrameBytes bounds how long one stream occupies the connection.
+	maxFrameBytes = 64 << 10
+	// stalledReadTimeout is how long a closed stream waits for the rest of a frame.
+	stalledReadTimeout = 300 * time.Millisecond
+	messageBufferBytes = 1024
+)
+
+// ErrNotSent marks the failure of a call whose request cannot have arrived.
+var ErrNotSent = errors.New("request was not sent")
+
+// Stream is a byte stream within a Session. Use either Read or ReadMessage on it.
+type Stream struct {
+	raw             *yamux.Stream
+	session         *Session
+	messages        *bufio.Reader
+	reading, closed atomic.Bool
+}
+
+func (s *Stream) Read(buffer []byte) (int, error) {
+	s.reading.Store(true)
+	defer s.reading.Store(false)
+	if s.closed.Load() {
+		return 0, net.ErrClosed
+	}
+	return s.raw.Read(buffer)
+}
+
+func (s *Stream) Write(data []byte) (int, error) {
+	return writeChunks(data, maxFrameBytes, s.raw.Write)
+}
+
+// Close ends both directions and interrupts Read, without waiting for the network.
+func (s *Stream) Close() error {
+	if !s.closed.Swap(true) {
+		_ = s.raw.SetDeadline(time.Unix(1, 0))
+		go func() { _ = s.raw.Close() }()
+		if s.reading.Load() {
+			go s.interruptStalledRead()
+		}
+	}
+	return nil
+}
+
+// interruptStalledRead closes the session if it went silent inside a frame of
+// this stream. No deadline interrupts a yamux Read in that state.
+func (s *Stream) interruptStalledRead() {
+	for s.reading.Load() {
+		_, before := s.session.Traffic()
+		time.Sleep(stalledReadTimeout)
+		if _, after := s.session.Traffic(); after == before && s.reading.Load() {
+			s.session.Close()
+			return
+		}
+	}
+}
+
+// WriteMessage writes message with a length prefix.
+func (s *Stream) WriteMessage(message []byte) error {
+	_, err := s.Write(codec.AppendBytes(nil, message))
+	return err
+}
+
+// ReadMessage reads what WriteMessage wrote, into new memory.
+func (s *Stream) ReadMessage(maxBytes int) ([]byte, error) {
+	return codec.ReadFrame(s.bufferMessages(), nil, maxBytes)
+}
+
+// PeekMessageLength returns the length of the next message without consuming it.
+func (s *Stream) PeekMessageLength() (uint64, error) {
+	for count := 1; count <= binary.MaxVarintLen64; count++ {
+		prefix, err := s.bufferMessages().Peek(count)
+		if length, size := binary.Uvarint(prefix); err != nil || size > 0 {
+			return length, err
+		}
+	}
+	return 0, codec.ErrMalformed
+}
+
+// DiscardMessage consumes the next message without storing it.
+func (s *Stream) DiscardMessage() error {
+	length, err := binary.ReadUvarint(s.bufferMessages())
+	if err == nil {
+		_, err = s.messages.Discard(int(length))
+	}
+	return err
+}
+
+func (s *Stream) bufferMessages() *bufio.Reader {
+	if s.messages == nil {
+		s.messages = bufio.NewReaderSize(s, messageBufferBytes)
+	}
+	return s.messages
+}
+
+// Call sends request on a new stream and returns the one message that answers
+// it. Unless the error is ErrNotSent, the other end may have received request.
+func (s *Session) Call(ctx context.Context, kind Kind, request []byte, maxResponseBytes int) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	var response []byte
+	done := make(chan error, 1)
+	// Writing to a stalled connection cannot be interrupted.
+	go func() {
+		stream, err := s.Open(kind)
+		if err != nil {
+			done <- fmt.Errorf("%w: %w", ErrNotSent, err)
+			return
+		}
+		defer stream.Close()
+		defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+		if err = stream.WriteMessage(request); err == nil {
+			response, err = stream.ReadMessage(maxResponseBytes)
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return response, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func writeChunks(data []byte, chunkBytes int, write func([]byte) (int, error)) (written int, err error) {
+	for chunk := range slices.Chunk(data, chunkBytes) {
+		count, err := write(chunk)
+		if written += count; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
