@@ -23,8 +23,19 @@ const (
 	blockRowBytes = 256 << 10
 )
 
+// Layout of the fixed part of a row. The flags are at offset 0.
 const (
-	rowHeaderBytes   = 31
+	rowTimeOffset           = 1
+	rowVersionOffset        = 9
+	rowStreamLengthOffset   = 17
+	rowTypeLengthOffset     = 19
+	rowIDLengthOffset       = 21
+	rowMetadataLengthOffset = 23
+	rowDataLengthOffset     = 27
+	rowHeaderBytes          = 31
+)
+
+const (
 	maxRowBytes      = 3 << 20
 	maxBlockRowBytes = blockRowBytes + maxRowBytes
 )
@@ -90,13 +101,13 @@ func (r *row) appendTo(buffer []byte) []byte {
 	buffer = append(buffer, make([]byte, rowHeaderBytes)...)
 	header := (*[rowHeaderBytes]byte)(buffer[len(buffer)-rowHeaderBytes:])
 	header[0] = r.flags
-	binary.LittleEndian.PutUint64(header[1:], uint64(r.micros))
-	binary.LittleEndian.PutUint64(header[9:], uint64(r.version))
-	binary.LittleEndian.PutUint16(header[17:], uint16(len(r.stream)))
-	binary.LittleEndian.PutUint16(header[19:], uint16(len(r.eventType)))
-	binary.LittleEndian.PutUint16(header[21:], uint16(len(r.id)))
-	binary.LittleEndian.PutUint32(header[23:], uint32(len(r.metadata)))
-	binary.LittleEndian.PutUint32(header[27:], uint32(len(r.data)))
+	binary.LittleEndian.PutUint64(header[rowTimeOffset:], uint64(r.micros))
+	binary.LittleEndian.PutUint64(header[rowVersionOffset:], uint64(r.version))
+	binary.LittleEndian.PutUint16(header[rowStreamLengthOffset:], uint16(len(r.stream)))
+	binary.LittleEndian.PutUint16(header[rowTypeLengthOffset:], uint16(len(r.eventType)))
+	binary.LittleEndian.PutUint16(header[rowIDLengthOffset:], uint16(len(r.id)))
+	binary.LittleEndian.PutUint32(header[rowMetadataLengthOffset:], uint32(len(r.metadata)))
+	binary.LittleEndian.PutUint32(header[rowDataLengthOffset:], uint32(len(r.data)))
 	buffer = append(append(append(buffer, r.stream...), r.eventType...), r.id...)
 	return append(append(buffer, r.metadata...), r.data...)
 }
@@ -106,16 +117,16 @@ func (r *row) parse(data []byte) bool {
 	if len(data) < rowHeaderBytes {
 		return false
 	}
-	streamEnd := rowHeaderBytes + int(binary.LittleEndian.Uint16(data[17:]))
-	typeEnd := streamEnd + int(binary.LittleEndian.Uint16(data[19:]))
-	idEnd := typeEnd + int(binary.LittleEndian.Uint16(data[21:]))
-	metadataEnd := idEnd + int(binary.LittleEndian.Uint32(data[23:]))
-	dataEnd := metadataEnd + int(binary.LittleEndian.Uint32(data[27:]))
+	streamEnd := rowHeaderBytes + int(binary.LittleEndian.Uint16(data[rowStreamLengthOffset:]))
+	typeEnd := streamEnd + int(binary.LittleEndian.Uint16(data[rowTypeLengthOffset:]))
+	idEnd := typeEnd + int(binary.LittleEndian.Uint16(data[rowIDLengthOffset:]))
+	metadataEnd := idEnd + int(binary.LittleEndian.Uint32(data[rowMetadataLengthOffset:]))
+	dataEnd := metadataEnd + int(binary.LittleEndian.Uint32(data[rowDataLengthOffset:]))
 	if dataEnd > len(data) {
 		return false
 	}
 	r.flags = data[0]
-	r.micros, r.version = int64(binary.LittleEndian.Uint64(data[1:])), int64(binary.LittleEndian.Uint64(data[9:]))
+	r.micros, r.version = int64(binary.LittleEndian.Uint64(data[rowTimeOffset:])), int64(binary.LittleEndian.Uint64(data[rowVersionOffset:]))
 	r.stream, r.eventType, r.id = data[rowHeaderBytes:streamEnd], data[streamEnd:typeEnd], data[typeEnd:idEnd]
 	r.metadata, r.data = sliceOrNil(data, idEnd, metadataEnd), sliceOrNil(data, metadataEnd, dataEnd)
 	return true
@@ -162,6 +173,33 @@ func (b *Block) Event(index int) api.Event {
 		Stream: viewString(view.stream), Version: api.Version(view.version), Position: b.First() + api.Position(index),
 		Time: time.UnixMicro(view.micros).UTC(), EndsAppend: view.flags&flagEndsAppend != 0,
 	}
+}
+
+// Stream returns Event(index).Stream.
+func (b *Block) Stream(index int) string { return b.readText(index, 0) }
+
+// Type returns Event(index).Type.
+func (b *Block) Type(index int) string { return b.readText(index, 1) }
+
+// ID returns Event(index).ID.
+func (b *Block) ID(index int) string { return b.readText(index, 2) }
+
+// Version returns Event(index).Version.
+func (b *Block) Version(index int) api.Version {
+	return api.Version(binary.LittleEndian.Uint64(b.rows[b.findRowOffset(index)+rowVersionOffset:]))
+}
+
+// Seal returns Event(index).Seal.
+func (b *Block) Seal(index int) bool { return b.rows[b.findRowOffset(index)]&flagSeal != 0 }
+
+// readText returns the stream (field 0), type (1) or ID (2) of the row at index.
+func (b *Block) readText(index, field int) string {
+	data := b.rows[b.findRowOffset(index):]
+	start, end := 0, rowHeaderBytes
+	for number := range field + 1 {
+		start, end = end, end+int(binary.LittleEndian.Uint16(data[rowStreamLengthOffset+2*number:]))
+	}
+	return viewString(data[start:end])
 }
 
 func (b *Block) readRow(index int, view *row) {

@@ -2,6 +2,7 @@ package eventlog
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/vfs"
 )
 
@@ -114,10 +116,54 @@ func (l *Log) scrubAdjacent(from api.Position, maxBytes int) (next api.Position,
 	if !errors.Is(err, codec.ErrCorrupt) {
 		return next, byteCount, err
 	}
-	if damaged, found := l.damage.findOverlap(Range{next, next}); found {
-		next = damaged.Last + 1
+	return l.skipDamage(next), byteCount, nil
+}
+
+// VerifyChain is a thorough Scrub of the whole log: it decompresses each sealed
+// block, recomputes its chain hash and checks its link to the preceding block.
+// Damage is not an error: it is reported by Damaged.
+func (l *Log) VerifyChain(ctx context.Context) error {
+	var previous event.Mark
+	for position := api.Position(1); position <= l.SealedEnd() && ctx.Err() == nil; {
+		switch end, err := l.verifyBlock(position, previous); {
+		case err == nil:
+			previous, position = end, end.Position+1
+		case errors.Is(err, codec.ErrCorrupt):
+			position = l.skipDamage(position)
+		default:
+			return err
+		}
 	}
-	return next, byteCount, nil
+	return ctx.Err()
+}
+
+// verifyBlock verifies the block that starts at position, and its link to previous if they are adjacent.
+func (l *Log) verifyBlock(position api.Position, previous event.Mark) (end event.Mark, err error) {
+	l.layoutMutex.RLock()
+	defer l.layoutMutex.RUnlock()
+	current := l.state.Load()
+	if position > current.sealedEnd() {
+		return current.tail.previous, nil
+	}
+	extents, err := l.locateBlocks(current, position)
+	if err != nil {
+		return end, err
+	}
+	err = l.useHeader(current, extents[0], func(header Header) error {
+		if end = header.End; previous.Position == header.Previous.Position && previous != header.Previous {
+			return l.recordDamage(header.Range(), fmt.Errorf("%w: block follows %v, expected %v", codec.ErrCorrupt, header.Previous, previous))
+		}
+		return l.recordDamage(header.Range(), header.verifySealed(header.Previous))
+	})
+	return end, err
+}
+
+// skipDamage returns the first position at or after position that is not known to be damaged.
+func (l *Log) skipDamage(position api.Position) api.Position {
+	if damaged, found := l.damage.findOverlap(Range{position, position}); found {
+		return damaged.Last + 1
+	}
+	return position
 }
 
 // scrubTailFile rewrites the tail file from memory if it has lost synced records.

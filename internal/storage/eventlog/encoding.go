@@ -55,6 +55,15 @@ func encodeBlock(buffer []byte, block *Block, header Header) []byte {
 // data and returns its header. It fails with codec.ErrCorrupt or codec.ErrNewerFormat.
 func ParseHeader(data []byte) (Header, error) { return parseStoredHeader(data, 0) }
 
+// PeekLength returns how many bytes ParseHeader needs for the block of which data
+// is a prefix, as far as that prefix tells. The result is at most MaxEncodedBytes.
+func PeekLength(data []byte) int {
+	if len(data) < prefixBytes {
+		return prefixBytes
+	}
+	return min(max(int(binary.LittleEndian.Uint32(data[lengthOffset:])), prefixBytes), MaxEncodedBytes)
+}
+
 // toggleOffsetMask converts a block between its transferred form and the form
 // stored at a file offset. With the offset in the checksum, a scan never
 // accepts a block that is only the payload of an event in a damaged block.

@@ -102,7 +102,7 @@ func (l *Log) replaceBlock(raw []byte, positions Range) (segment Range, err erro
 		return segment, err
 	}
 	if segment.First == next.activeStart() {
-		next.activeIndex, next.activeBytes = index, index.findEndOffset()
+		next.activeIndex, next.activeBytes = index, max(next.activeBytes, index.findEndOffset())
 		l.state.Store(&next)
 	} else {
 		l.cache.putIndex(next.generation, segment.First, index)
