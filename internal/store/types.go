@@ -13,6 +13,10 @@ const TransferChannel transport.Channel = "store.transfer"
 
 // The types of package machine that appear in the methods of Store.
 type (
+	// Machine is the state machine without goroutines.
+	Machine = machine.Machine
+	// MirrorCheck compares this node's copy of a mirror with the committed state.
+	MirrorCheck = machine.MirrorCheck
 	// Origin is the replicated state of the mirror of another realm.
 	Origin = machine.Origin
 	// Watermark advances the readable prefix of a mirror.

@@ -1,0 +1,160 @@
+package machine
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/consensus/core"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+)
+
+// maxRetainedEvents bounds the scratch memory that is kept from one batch to the next.
+const maxRetainedEvents = 16384
+
+// batch is the effect of one call of Machine.Apply. Evaluation only reads the
+// logs and collects the new events here, so that each log gets one write, and
+// so that a batch that fails can be evaluated again.
+type batch struct {
+	realm string
+	own   *storage.Log
+	// storedEnd is the end of the own log before the batch.
+	storedEnd api.Position
+	state     state
+	// changedHistories is true once state.histories is the batch's own copy.
+	changedHistories bool
+	// entryTime is the commit time for the events of the current entry.
+	entryTime time.Time
+
+	events       []api.Event
+	mergeRecords []api.Event
+	outcomes     []outcome
+	// lastEvents and eventIDs hold indexes into events, by stream and by ID.
+	lastEvents map[string]int
+	eventIDs   map[eventKey]int
+
+	// appends and heads are scratch memory for one append.
+	appends []api.StreamAppend
+	heads   []storage.Head
+}
+
+// outcome is the answer to one command.
+type outcome struct {
+	// proposal is nil if another node proposed the command; results and refusal are then not needed.
+	proposal *Proposal
+	results  []api.AppendResult
+	refusal  error
+}
+
+// Apply evaluates committed entries, writes their events, publishes the new
+// View and then answers this node's proposals. After an error nothing has been
+// published or answered, and the call may be repeated with the same entries:
+// codec.ErrCorrupt once the block is repaired, ENOSPC once there is space.
+func (m *Machine) Apply(entries []core.Entry) error {
+	if m.needsInstall {
+		return fmt.Errorf("realm %s: entries cannot be applied after an incomplete snapshot has replaced applied events", m.realm)
+	}
+	current := m.View()
+	b := &m.batch
+	b.state, b.storedEnd, b.changedHistories = current.state, current.state.ownEnd, false
+	defer b.reset()
+	for index := range entries {
+		if err := b.evaluateEntry(&entries[index]); err != nil {
+			return fmt.Errorf("apply entry %d: %w", entries[index].Index, err)
+		}
+	}
+	if err := appendMissing(m.own, b.events); err != nil {
+		return err
+	}
+	if err := appendMissing(m.merge, b.mergeRecords); err != nil {
+		return err
+	}
+	m.publish(b.state, current.mergeReader, Change{Events: b.events, Origins: b.changedHistories})
+	for _, outcome := range b.outcomes {
+		outcome.proposal.done(outcome.results, outcome.refusal)
+	}
+	return nil
+}
+
+// reset drops the references to commands and proposals.
+func (b *batch) reset() {
+	if b.lastEvents == nil || len(b.events) > maxRetainedEvents {
+		*b = batch{realm: b.realm, own: b.own, lastEvents: map[string]int{}, eventIDs: map[eventKey]int{}}
+		return
+	}
+	// Clearing a map costs time in proportion to its capacity, which one large batch sets.
+	if len(b.events) < cap(b.events)/64 {
+		for index := range b.events {
+			delete(b.lastEvents, b.events[index].Stream)
+			delete(b.eventIDs, newEventKey(b.events[index].Stream, b.events[index].ID))
+		}
+	} else {
+		clear(b.lastEvents)
+		clear(b.eventIDs)
+	}
+	clear(b.events)
+	clear(b.outcomes)
+	b.events, b.outcomes, b.mergeRecords = b.events[:0], b.outcomes[:0], nil
+	if len(b.appends) != 1 || cap(b.appends) > 1 || cap(b.appends[0].Events) > 1 {
+		b.appends = nil
+	}
+}
+
+func (b *batch) evaluateEntry(entry *core.Entry) error {
+	b.entryTime = clampCommitTime(entry.Time, b.state.commitTime)
+	if b.state.ownEnd == 0 {
+		if entry.RealmID == "" {
+			return fmt.Errorf("%w: the first entry has no realm ID", codec.ErrMalformed)
+		}
+		b.addEvent(newIncarnationEvent(b.realm, Incarnation{ID: entry.RealmID}, 0, b.entryTime))
+	}
+	for index, command := range entry.Commands {
+		var result outcome
+		if entry.Proposals != nil {
+			result.proposal, _ = entry.Proposals[index].(*Proposal)
+		}
+		if err := b.evaluateCommand(command, &result); err != nil {
+			return err
+		}
+		if result.proposal != nil {
+			b.outcomes = append(b.outcomes, result)
+		}
+	}
+	return nil
+}
+
+// clampCommitTime returns now at the precision of the log, but not before previous.
+func clampCommitTime(now, previous time.Time) time.Time {
+	if now = now.UTC().Truncate(eventlog.TimePrecision); now.After(previous) {
+		return now
+	}
+	return previous
+}
+
+func (b *batch) evaluateCommand(command []byte, result *outcome) error {
+	if len(command) == 0 {
+		return fmt.Errorf("%w: empty command", codec.ErrMalformed)
+	}
+	if command[0] == commandAppend {
+		return b.evaluateAppend(command[1:], result)
+	}
+	reader := codec.NewReader(command[1:])
+	switch command[0] {
+	case commandWatermarks:
+		b.applyWatermarks(readList(reader, readWatermark))
+	case commandFork:
+		b.applyFork(reader.Text(), reader.Uvarint(), reader.Text(), ReadLineage(reader))
+	case commandFence:
+		result.refusal = b.applyFence(reader.Text(), reader.Uvarint(), readFence(reader))
+	case commandResolveFork:
+		result.refusal = b.applyResolveFork(reader.Text(), reader.Uvarint(), readRealm(reader), event.ReadMark(reader))
+	case commandDiskState:
+		b.applyDiskState(reader.Text(), reader.Bool())
+	default:
+		return fmt.Errorf("%w: command kind %d", codec.ErrNewerFormat, command[0])
+	}
+	return reader.Finish()
+}

@@ -1,0 +1,111 @@
+package machine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/store/mergelog"
+)
+
+// editHistory returns the batch's copy of the current history of origin and its
+// source in the merged order. It returns nil if generation is not current, or
+// if origin cannot be mirrored. The first command about an origin adds it.
+func (b *batch) editHistory(origin string, generation uint64) (*History, mergelog.Source) {
+	index := b.state.findHistory(origin)
+	if index < 0 {
+		if generation != 0 || origin == b.realm || api.ValidateRealm(origin) != nil || len(b.state.histories) >= maxHistoryCount {
+			return nil, 0
+		}
+	} else if history := &b.state.histories[index]; history.IsArchive() || history.Generation != generation {
+		return nil, 0
+	}
+	if !b.changedHistories {
+		b.state.histories, b.changedHistories = slices.Clone(b.state.histories), true
+	}
+	if index < 0 {
+		index = len(b.state.histories)
+		b.state.histories = append(b.state.histories, History{Origin: Origin{Realm: origin}, Name: origin})
+	}
+	return &b.state.histories[index], firstMirrorIndex + mergelog.Source(index)
+}
+
+func (b *batch) applyWatermarks(watermarks []Watermark) {
+	var runs []mergelog.Run
+	for _, watermark := range watermarks {
+		history, source := b.editHistory(watermark.Origin, watermark.Generation)
+		if history == nil || history.Fork != "" || history.Watermark != watermark.Previous || watermark.Mark.Position <= watermark.Previous.Position {
+			continue
+		}
+		runs = append(runs, mergelog.Run{Source: source, Count: uint64(watermark.Mark.Position - watermark.Previous.Position)})
+		history.advance(watermark.Mark)
+	}
+	if len(runs) > 0 {
+		record, tip := b.state.mergeTip.Extend(uint64(b.state.ownEnd), runs)
+		b.mergeRecords, b.state.mergeTip = append(b.mergeRecords, record), tip
+	}
+}
+
+func (b *batch) applyFork(origin string, generation uint64, description string, remote Lineage) {
+	if history, _ := b.editHistory(origin, generation); history != nil && history.Fork == "" && !history.IsFenced(remote) {
+		history.Fork, history.ForkLineage = cmp.Or(description, "the source has a conflicting history"), remote
+	}
+}
+
+// applyFence also clears a fork: restoring the origin from this mirror chooses the mirror's history.
+func (b *batch) applyFence(origin string, generation uint64, fence Fence) error {
+	history, _ := b.editHistory(origin, generation)
+	if history == nil || history.Watermark != fence.Parent {
+		return newMirrorChangedError(origin)
+	}
+	fences := history.Fences
+	if history.HasPendingFence() {
+		// No restore can have used a fence that the watermark has not passed.
+		fences = fences[:len(fences)-1]
+	}
+	history.Fences = append(slices.Clip(fences), fence)
+	history.Fork, history.ForkLineage = "", nil
+	history.Generation++
+	return nil
+}
+
+// applyResolveFork renames the forked history to archive and starts a new
+// history of origin that shares the prefix up to base.
+func (b *batch) applyResolveFork(origin string, generation uint64, archive string, base event.Mark) error {
+	if err := b.state.checkArchiveName(b.realm, archive); err != nil {
+		return err
+	}
+	history, _ := b.editHistory(origin, generation)
+	if history == nil || history.Fork == "" || base.Position > history.Watermark.Position {
+		return newMirrorChangedError(origin)
+	}
+	sharedFences := slices.DeleteFunc(slices.Clone(history.Fences), func(fence Fence) bool { return fence.Parent.Position >= base.Position })
+	history.Name = archive
+	b.state.histories = append(b.state.histories, History{
+		Origin: Origin{Realm: origin, Watermark: base, Generation: generation + 1, Fences: sharedFences},
+		Name:   origin, Number: history.Number + 1, Base: base,
+	})
+	return nil
+}
+
+func (s *state) checkArchiveName(realm, archive string) error {
+	if archive == realm || s.findHistory(archive) >= 0 {
+		return api.Errorf(api.CodeFailedPrecondition, "archive name %q is already the name of a realm or an archive", archive)
+	}
+	if len(s.histories) >= maxHistoryCount {
+		return api.Errorf(api.CodeFailedPrecondition, "realm %q has %d mirrors and archives, which is the limit", realm, len(s.histories))
+	}
+	return api.ValidateRealm(archive)
+}
+
+func newMirrorChangedError(origin string) error {
+	return api.Errorf(api.CodeFailedPrecondition, "the mirror of realm %q changed while the request was in progress; check `realmlog status` and repeat the request", origin)
+}
+
+func (b *batch) applyDiskState(node string, isFull bool) {
+	b.state.fullNodes = slices.DeleteFunc(slices.Clone(b.state.fullNodes), func(name string) bool { return name == node })
+	if isFull {
+		b.state.fullNodes = append(b.state.fullNodes, node)
+	}
+}

@@ -1,0 +1,107 @@
+package machine
+
+import (
+	"encoding/binary"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/event"
+)
+
+// The first byte of a command is its kind. A changed encoding gets a new kind.
+const (
+	commandAppend byte = iota + 1
+	commandWatermarks
+	commandFork
+	commandFence
+	commandResolveFork
+	commandDiskState
+)
+
+// Proposal is a command with the receiver of its outcome. It implements consensus.Proposal.
+type Proposal struct {
+	command []byte
+	done    api.AppendCallback
+}
+
+// NewProposal returns a proposal of command. The Machine calls done after the
+// effects of command are readable. Only an append has results.
+func NewProposal(command []byte, done api.AppendCallback) *Proposal {
+	return &Proposal{command: command, done: done}
+}
+
+// Command implements consensus.Proposal.
+func (p *Proposal) Command() []byte { return p.command }
+
+// Fail implements consensus.Proposal.
+func (p *Proposal) Fail(err error) { p.done(nil, err) }
+
+// EncodeAppend returns the command for an append that ValidateAppend has accepted.
+func EncodeAppend(appends []api.StreamAppend) []byte {
+	const framingBytes = 14
+	size := framingBytes
+	for partIndex := range appends {
+		part := &appends[partIndex]
+		size += framingBytes + len(part.Stream)
+		for index := range part.Events {
+			item := &part.Events[index]
+			size += framingBytes + len(item.ID) + len(item.Type) + len(item.Data) + len(item.Metadata)
+		}
+	}
+	return event.EncodeAppends(append(make([]byte, 0, size), commandAppend), appends)
+}
+
+// ValidateAppend is api.ValidateAppend, and also checks that realm owns the
+// streams and that no event goes to a system stream.
+func ValidateAppend(realm string, appends []api.StreamAppend) error {
+	if err := api.ValidateAppend(appends); err != nil {
+		return err
+	}
+	for index := range appends {
+		part := &appends[index]
+		owner, name := api.SplitStream(part.Stream)
+		if owner != realm {
+			return api.Errorf(api.CodeUnknownRealm, "stream %q is not owned by realm %q", part.Stream, realm)
+		}
+		if name[0] == '$' && len(part.Events) > 0 {
+			return api.Errorf(api.CodeInvalidArgument, "stream %q is reserved: a name that starts with $ cannot be appended to", part.Stream)
+		}
+	}
+	return nil
+}
+
+// EncodeWatermarks returns the command that applies each watermark whose conditions hold.
+func EncodeWatermarks(watermarks []Watermark) []byte {
+	return appendList([]byte{commandWatermarks}, watermarks, func(buffer []byte, watermark Watermark) []byte {
+		buffer = appendOriginHeader(buffer, watermark.Origin, watermark.Generation)
+		return event.AppendMark(event.AppendMark(buffer, watermark.Previous), watermark.Mark)
+	})
+}
+
+func readWatermark(reader *codec.Reader) Watermark {
+	return Watermark{Origin: reader.Text(), Generation: reader.Uvarint(), Previous: event.ReadMark(reader), Mark: event.ReadMark(reader)}
+}
+
+// EncodeFork returns the command that stops the mirror of origin, which
+// conflicts with a source of lineage remote. It has no effect in another generation.
+func EncodeFork(origin string, generation uint64, description string, remote Lineage) []byte {
+	return remote.Append(codec.AppendBytes(appendOriginHeader([]byte{commandFork}, origin, generation), description))
+}
+
+func encodeFence(origin Origin, fence Fence) []byte {
+	return appendFence(appendOriginHeader([]byte{commandFence}, origin.Realm, origin.Generation), fence)
+}
+
+func encodeResolveFork(origin Origin, archive string, base event.Mark) []byte {
+	buffer := appendOriginHeader([]byte{commandResolveFork}, origin.Realm, origin.Generation)
+	return event.AppendMark(codec.AppendBytes(buffer, archive), base)
+}
+
+// EncodeDiskState returns the command that records whether the disk of node is nearly full.
+func EncodeDiskState(node string, isFull bool) []byte {
+	return codec.AppendBool(codec.AppendBytes([]byte{commandDiskState}, node), isFull)
+}
+
+func appendOriginHeader(buffer []byte, origin string, generation uint64) []byte {
+	return binary.AppendUvarint(codec.AppendBytes(buffer, origin), generation)
+}

@@ -1,0 +1,129 @@
+package machine
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+)
+
+// The stream REALM/$realm has one event per incarnation, whose ID is the incarnation's ID.
+const (
+	realmStreamSuffix = "/$realm"
+	realmCreatedType  = "RealmCreated"
+	realmRestoredType = "RealmRestored"
+)
+
+// incarnationData is the data of an event in REALM/$realm.
+type incarnationData struct {
+	RealmID             string       `json:"realm_id,omitempty"`
+	IncarnationID       string       `json:"incarnation_id,omitempty"`
+	ParentIncarnationID string       `json:"parent_incarnation_id,omitempty"`
+	ParentPosition      api.Position `json:"parent_position,omitempty"`
+	ParentHash          string       `json:"parent_hash,omitempty"`
+}
+
+// newIncarnationEvent returns the first event of incarnation.
+func newIncarnationEvent(realm string, incarnation Incarnation, version api.Version, commitTime time.Time) api.Event {
+	eventType, data := realmCreatedType, incarnationData{RealmID: incarnation.ID}
+	if incarnation.Parent.Position > 0 {
+		eventType, data = realmRestoredType, incarnationData{
+			IncarnationID: incarnation.ID, ParentIncarnationID: incarnation.ParentID,
+			ParentPosition: incarnation.Parent.Position, ParentHash: hex.EncodeToString(incarnation.Parent.Hash[:]),
+		}
+	}
+	encoded, _ := json.Marshal(data) // Strings and integers always encode.
+	return api.Event{
+		NewEvent: api.NewEvent{ID: incarnation.ID, Type: eventType, Data: encoded},
+		Stream:   realm + realmStreamSuffix, Version: version, Position: incarnation.Parent.Position + 1,
+		Time: commitTime, EndsAppend: true,
+	}
+}
+
+func parseIncarnationEvent(stored api.Event) (Incarnation, error) {
+	var data incarnationData
+	if err := json.Unmarshal(stored.Data, &data); err != nil {
+		return Incarnation{}, fmt.Errorf("%w: event %d of stream %s: %w", codec.ErrMalformed, stored.Version, stored.Stream, err)
+	}
+	incarnation := Incarnation{ID: strings.Clone(stored.ID), ParentID: data.ParentIncarnationID, Parent: event.Mark{Position: stored.Position - 1}}
+	hash, err := hex.DecodeString(data.ParentHash)
+	copy(incarnation.Parent.Hash[:], hash)
+	return incarnation, err
+}
+
+// loadLineage returns the lineage of the log of realm up to position limit.
+func loadLineage(log *storage.Log, realm string, limit api.Position) (Lineage, error) {
+	if limit == 0 {
+		return nil, nil
+	}
+	page, err := log.ReadStream(api.ReadStreamRequest{Stream: realm + realmStreamSuffix, Limit: api.MaxPageEvents}, limit)
+	if err != nil {
+		return nil, err
+	}
+	lineage := make(Lineage, len(page.Events))
+	for index, stored := range page.Events {
+		if lineage[index], err = parseIncarnationEvent(stored); err != nil {
+			return nil, err
+		}
+	}
+	return lineage, nil
+}
+
+// findSharedEnd returns the position up to which two logs are known to have the
+// same events. Logs that conflict within one incarnation share no known prefix.
+func findSharedEnd(local, remote Lineage) api.Position {
+	index := 0
+	for index < len(local) && index < len(remote) && local[index] == remote[index] {
+		index++
+	}
+	switch {
+	case index < len(local) && index < len(remote):
+		return min(local[index].Parent.Position, remote[index].Parent.Position)
+	case index < len(local):
+		return local[index].Parent.Position
+	case index < len(remote):
+		return remote[index].Parent.Position
+	}
+	return 0
+}
+
+// planIncarnation returns the start of incarnation id after parent, which is a mark of log.
+func planIncarnation(log *storage.Log, realm string, parent event.Mark, id string, now time.Time) (Fence, error) {
+	lineage, err := loadLineage(log, realm, parent.Position)
+	if err != nil {
+		return Fence{}, err
+	}
+	if len(lineage) == 0 {
+		return Fence{}, api.Errorf(api.CodeFailedPrecondition, "there are no events of realm %q to restore", realm)
+	}
+	last, err := readEvent(log, parent.Position)
+	if err != nil {
+		return Fence{}, err
+	}
+	incarnation := Incarnation{ID: id, ParentID: lineage[len(lineage)-1].ID, Parent: parent}
+	return Fence{Incarnation: incarnation, Time: clampCommitTime(now, last.Time)}, nil
+}
+
+// appendRestoredEvent appends the RealmRestored event of fence to log, which must end at fence.Parent.
+func appendRestoredEvent(log *storage.Log, realm string, fence Fence) error {
+	head, err := log.Head(realm+realmStreamSuffix, fence.Parent.Position)
+	if err != nil {
+		return err
+	}
+	return log.Append([]api.Event{newIncarnationEvent(realm, fence.Incarnation, head.Version+1, fence.Time)})
+}
+
+func readEvent(log WritableLog, position api.Position) (api.Event, error) {
+	block, err := log.ReadBlock(position, eventlog.AllColumns)
+	if err != nil {
+		return api.Event{}, err
+	}
+	return block.Event(int(position - block.First())), nil
+}

@@ -1,0 +1,158 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/store/mergelog"
+	"github.com/kolvana/realmlog/internal/transfer"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// Config configures a Machine.
+type Config struct {
+	FS vfs.FS
+	// Directory belongs to the Machine alone.
+	Directory string
+	Realm     string
+	// Resources is nil for the defaults.
+	Resources *storage.Resources
+	// Fetch extends sink up to target, from a peer whose log of that name holds
+	// target. It returns a *transfer.ForkError if sink has another history. Only Install calls it.
+	Fetch func(ctx context.Context, logName string, sink transfer.Sink, target event.Mark) error
+	// OnChange, if set, is called after each new View is published. It must not block.
+	OnChange func(Change)
+}
+
+// Change says how a View differs from the previous one.
+type Change struct {
+	// Events are the new own events. The slice is valid during the call only.
+	Events []api.Event
+	// Origins is true if the state of a mirror may have changed.
+	Origins bool
+	// Snapshot is true if a manifest has replaced the whole state.
+	Snapshot bool
+}
+
+// Machine implements consensus.StateMachine, whose methods run one at a time.
+// All other methods are safe for concurrent use.
+//
+// The logs on disk may be longer than the applied state: after a restart, which
+// returns to the last checkpoint, or after an interrupted Install. Readers never
+// look past the View. Applying an entry whose events are already in the log
+// compares them instead of writing them, and truncates only where they differ.
+// So a restart rewrites nothing, and no fetched event is fetched twice.
+type Machine struct {
+	config Config
+	realm  string
+	own    *storage.Log
+	merge  *eventlog.Log
+	view   atomic.Pointer[View]
+
+	batch batch
+	// needsInstall is true from the truncation of applied events until an Install completes.
+	needsInstall bool
+
+	// mutex guards mirrors and declaredOrigins.
+	mutex           sync.Mutex
+	mirrors         map[mirrorKey]*mirror
+	declaredOrigins map[string]bool
+}
+
+// Open opens or creates the logs in config.Directory. The state is empty until Restore.
+func Open(config Config) (*Machine, error) {
+	if config.Resources == nil {
+		config.Resources = storage.NewResources(storage.ResourceOptions{})
+	}
+	own, err := storage.Open(config.FS, filepath.Join(config.Directory, OwnDirectory), storage.Options{Resources: config.Resources, IndexIDs: true})
+	if err != nil {
+		return nil, fmt.Errorf("open the own log: %w", err)
+	}
+	// The merge log has a cache of its own, so that a replay does not evict the blocks of its binary search.
+	merge, err := eventlog.Open(config.FS, filepath.Join(config.Directory, MergeDirectory), eventlog.Options{})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the merge log: %w", err), own.Close())
+	}
+	m := &Machine{
+		config: config, realm: config.Realm, own: own, merge: merge,
+		batch:   batch{realm: config.Realm, own: own},
+		mirrors: map[mirrorKey]*mirror{}, declaredOrigins: map[string]bool{},
+	}
+	m.batch.reset()
+	m.view.Store(&View{machine: m, state: newEmptyState(), mergeReader: mergelog.NewReader(merge)})
+	return m, nil
+}
+
+// Close closes the logs without syncing them.
+func (m *Machine) Close() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	err := errors.Join(m.own.Close(), m.merge.Close())
+	for _, local := range m.mirrors {
+		err = errors.Join(err, local.close())
+	}
+	return err
+}
+
+// View returns the applied state.
+func (m *Machine) View() *View { return m.view.Load() }
+
+func (m *Machine) publish(next state, mergeReader *mergelog.Reader, change Change) {
+	m.view.Store(&View{machine: m, state: next, mergeReader: mergeReader})
+	if m.config.OnChange != nil {
+		m.config.OnChange(change)
+	}
+}
+
+// OwnLog returns the realm's own log. On a confirmed node it holds committed events only.
+func (m *Machine) OwnLog() *storage.Log { return m.own }
+
+// DeclareOrigin makes reads of origin empty instead of unknown before its first watermark.
+func (m *Machine) DeclareOrigin(origin string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.declaredOrigins[origin] = true
+}
+
+func (m *Machine) isDeclared(origin string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.declaredOrigins[origin]
+}
+
+// FindLog returns the log that a peer names: the realm, MergeLogName, an
+// origin, or the LogName of a history. It creates no mirror of an unknown origin.
+func (m *Machine) FindLog(name string) (*eventlog.Log, error) {
+	switch name {
+	case m.realm:
+		return m.own.EventLog(), nil
+	case MergeLogName:
+		return m.merge, nil
+	}
+	history := &History{Origin: Origin{Realm: name}, Name: name}
+	m.mutex.Lock()
+	isKnown := m.mirrors[history.key()] != nil
+	m.mutex.Unlock()
+	histories := m.View().state.histories
+	for index := range histories {
+		if histories[index].Name == name || histories[index].LogName() == name {
+			history, isKnown = &histories[index], true
+		}
+	}
+	if !isKnown {
+		return nil, newUnknownRealmError(name)
+	}
+	log, err := m.OpenHistory(history)
+	if err != nil {
+		return nil, err
+	}
+	return log.EventLog(), nil
+}

@@ -1,0 +1,271 @@
+package machine
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+)
+
+// maxCopiedBlocks bounds the work of one ReconcileMirror after a resolved fork.
+const maxCopiedBlocks = 16384
+
+type mirrorKey struct {
+	realm  string
+	number uint64
+}
+
+func (h *History) key() mirrorKey { return mirrorKey{realm: h.Realm, number: h.Number} }
+
+// mirror is this node's copy of a History.
+//
+// Its bytes arrive outside the Raft log, so they may stop short of the
+// watermark, go beyond it, or belong to a history that was never committed. A
+// prefix becomes readable only when the local chain hash at a committed mark
+// equals that mark, and is never truncated afterwards.
+type mirror struct {
+	// mutex guards the fields, and orders verification and truncation.
+	mutex sync.Mutex
+	// log is opened on first use, so that applying a watermark does no I/O.
+	log      *storage.Log
+	isClosed bool
+	verified api.Position
+}
+
+// MirrorCheck compares this node's copy of a mirror with the committed state.
+type MirrorCheck struct {
+	// Readable is the last committed watermark that the copy is known to hold.
+	Readable api.Position
+	// Whole is true if Readable is the current watermark.
+	Whole bool
+	// Contradicts is true if the copy has bytes that a watermark or a fence rules out.
+	Contradicts bool
+}
+
+// withMirror calls use with the open mirror of history, and with its mutex held.
+func (m *Machine) withMirror(history *History, use func(*mirror) error) (err error) {
+	m.mutex.Lock()
+	local := m.mirrors[history.key()]
+	if local == nil {
+		local = &mirror{}
+		m.mirrors[history.key()] = local
+	}
+	m.mutex.Unlock()
+
+	local.mutex.Lock()
+	defer local.mutex.Unlock()
+	if local.isClosed {
+		return fs.ErrClosed
+	}
+	if local.log == nil {
+		directory := filepath.Join(m.config.Directory, MirrorsDirectory, history.LogName())
+		if local.log, err = storage.Open(m.config.FS, directory, storage.Options{Resources: m.config.Resources}); err != nil {
+			return fmt.Errorf("open the mirror of realm %s: %w", history.Name, err)
+		}
+	}
+	return use(local)
+}
+
+func (r *mirror) close() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed = true; r.log == nil {
+		return nil
+	}
+	return r.log.Close()
+}
+
+// check verifies as much of the log as the marks of history allow.
+func (r *mirror) check(history *History) (result MirrorCheck, err error) {
+	end := r.log.End()
+	verifyMark := func(mark event.Mark) {
+		if mark.Position <= r.verified || mark.Position > end {
+			return
+		}
+		switch local, markErr := r.log.MarkAt(mark.Position); {
+		case markErr != nil:
+			err = markErr
+		case local == mark:
+			r.verified = mark.Position
+		default:
+			result.Contradicts = true
+		}
+	}
+	if r.verified < history.Watermark.Position {
+		r.log.SetStable(history.Watermark.Position)
+		verifyMark(history.Watermark)
+		for _, mark := range slices.Backward(history.recentMarks) {
+			verifyMark(mark)
+		}
+		verifyMark(history.Base)
+	}
+	for _, fence := range history.Fences {
+		if verifyMark(fence.Parent); r.verified == fence.Parent.Position && end > r.verified {
+			successor, readErr := readEvent(r.log, r.verified+1)
+			if readErr != nil {
+				err = readErr
+			} else if successor.ID != fence.ID {
+				result.Contradicts = true
+			}
+		}
+	}
+	result.Readable = min(r.verified, history.Watermark.Position)
+	result.Whole = result.Readable == history.Watermark.Position
+	return result, err
+}
+
+func (r *mirror) discardUnverified(history *History) error {
+	if r.log.End() == r.verified {
+		return nil
+	}
+	slog.Warn("discarding mirrored events that are not part of the committed history", "origin", history.Name, "first", r.verified+1, "last", r.log.End())
+	return r.log.Truncate(r.verified)
+}
+
+// OpenHistory returns this node's copy of history, which it creates if necessary.
+func (m *Machine) OpenHistory(history *History) (log *storage.Log, err error) {
+	err = m.withMirror(history, func(local *mirror) error {
+		log = local.log
+		return nil
+	})
+	return log, err
+}
+
+// CheckHistory verifies this node's copy of history. The result is a lower bound even with an error.
+func (m *Machine) CheckHistory(history *History) (log *storage.Log, result MirrorCheck, err error) {
+	err = m.withMirror(history, func(local *mirror) (err error) {
+		log = local.log
+		result, err = local.check(history)
+		return err
+	})
+	return log, result, err
+}
+
+// MirrorLog returns the log of the current history of origin, which it creates if necessary.
+func (m *Machine) MirrorLog(origin string) (*storage.Log, error) {
+	history, err := m.View().findCurrentHistory(origin)
+	if err != nil {
+		return nil, err
+	}
+	return m.OpenHistory(history)
+}
+
+// CheckMirror verifies this node's mirror of origin. Each watermark is hashed
+// at most once. A mirror that cannot be read is neither whole nor contradictory.
+func (m *Machine) CheckMirror(origin string) (result MirrorCheck) {
+	if history, err := m.View().findCurrentHistory(origin); err == nil {
+		_, result, _ = m.CheckHistory(history)
+	}
+	return result
+}
+
+// ReadablePosition returns how much of realm, own or mirrored, this node can read without waiting.
+func (m *Machine) ReadablePosition(realm string) api.Position {
+	position, _ := m.View().ReadablePosition(realm)
+	return position
+}
+
+// ReconcileMirror prepares the mirror of origin for its one writer, which must
+// have no write in flight. It drops bytes that contradict the committed state,
+// and appends what the node can derive by itself: the prefix shared with the
+// archive of a resolved fork, and the event that follows a fence. The content of
+// the returned log may be reported in the generation of the returned Origin.
+//
+// It fails until the origin's archives are whole on this node, so a node that
+// reports a whole mirror also holds them.
+func (m *Machine) ReconcileMirror(origin string) (log *storage.Log, state Origin, err error) {
+	view := m.View()
+	history, err := view.findCurrentHistory(origin)
+	if err != nil {
+		return nil, Origin{}, err
+	}
+	archive, err := view.openLastArchive(origin)
+	if err != nil {
+		return nil, Origin{}, err
+	}
+	err = m.withMirror(history, func(local *mirror) error {
+		log = local.log
+		result, err := local.check(history)
+		if err != nil {
+			return err
+		}
+		if result.Contradicts {
+			return local.discardUnverified(history)
+		}
+		// No peer need have a copy of a damaged block beyond the watermark.
+		for _, damaged := range log.Damaged() {
+			if damaged.First > max(history.Watermark.Position, local.verified) {
+				return log.Truncate(damaged.First - 1)
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = copyPrefix(archive, log, history.Base.Position)
+	}
+	if err == nil && history.HasPendingFence() && log.End() == history.Watermark.Position {
+		err = appendRestoredEvent(log, origin, history.Fences[len(history.Fences)-1])
+	}
+	if err != nil {
+		return nil, Origin{}, err
+	}
+	return log, history.Origin, nil
+}
+
+// copyPrefix extends target up to position last with the events of source.
+func copyPrefix(source, target *storage.Log, last api.Position) error {
+	for blockCount := 0; target.End() < last; blockCount++ {
+		if blockCount == maxCopiedBlocks {
+			return fmt.Errorf("copied %d of %d events from the archive so far", target.End(), last)
+		}
+		raw, _, err := source.EventLog().Export(nil, eventlog.Range{First: target.End() + 1, Last: last}, 1)
+		if err != nil {
+			return err
+		}
+		if err := target.AppendBlock(raw, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DiscardUnverified truncates the mirror of origin to its readable prefix. It is
+// for the mirror's writer, when the rest conflicts with a peer that holds the watermark.
+func (m *Machine) DiscardUnverified(origin string) error {
+	history, err := m.View().findCurrentHistory(origin)
+	if err != nil {
+		return err
+	}
+	return m.withMirror(history, func(local *mirror) error {
+		if _, err := local.check(history); err != nil {
+			return err
+		}
+		return local.discardUnverified(history)
+	})
+}
+
+// FillArchive fetches what this node lacks of an archived history and makes it durable.
+func (m *Machine) FillArchive(ctx context.Context, archive *History) error {
+	log, result, err := m.CheckHistory(archive)
+	if err != nil || result.Whole {
+		return err
+	}
+	err = m.fillLog(ctx, archive.LogName(), log, result.Readable, archive.Watermark, func(keep api.Position) error {
+		return m.withMirror(archive, func(local *mirror) error {
+			local.verified = min(local.verified, keep)
+			return log.Truncate(keep)
+		})
+	})
+	if err == nil {
+		_, err = log.Sync()
+	}
+	return err
+}

@@ -1,0 +1,231 @@
+package machine
+
+import (
+	"container/heap"
+	"errors"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/mergelog"
+)
+
+const (
+	// minChunkEvents and minChunkBytes bound from below what one read of a source asks for.
+	minChunkEvents = 16
+	minChunkBytes  = 256 << 10
+	// maxEmptyReads bounds the work for a page whose filter matches little.
+	maxEmptyReads = 16
+)
+
+// merger builds one page of the merged order.
+//
+// Each source applies the filter through its own indexes, and the merge log
+// translates the position of its next match into a cursor. The source with the
+// lowest cursor goes next. A source that has not been read yet stands at its
+// first unexamined position, which is a lower bound. So the cost depends on the
+// matches and the count of sources, not on the length of the history between them.
+type merger struct {
+	request *api.ReadEventsRequest
+	order   *mergelog.Order
+	// inputs is a heap by cursor, in the direction of request.
+	inputs    []*mergeInput
+	events    []api.Event
+	byteCount int
+}
+
+type mergeInput struct {
+	scan
+	id mergelog.Source
+	// matches have been read and are not yet in the page.
+	matches     []api.Event
+	chunkEvents int
+	// span and cursor locate matches[0], or else the next position of the scan.
+	span   mergelog.Span
+	cursor api.Cursor
+}
+
+func (v *View) readMerged(request *api.ReadEventsRequest) (api.EventPage, error) {
+	m := &merger{request: request, order: v.newOrder()}
+	head := m.order.End()
+	if request.Stale {
+		var err error
+		if head, err = v.findReadableHead(m.order, request.Filter.StreamPrefix); err != nil {
+			return api.EventPage{}, err
+		}
+	}
+	remaining := newWindow(request, head)
+	examined := m.narrowWindow(remaining)
+	if !examined.isEmpty() {
+		if err := m.openInputs(v, examined); err != nil {
+			return api.EventPage{}, err
+		}
+		// A page with events ends where a mirror is behind, and the next request waits.
+		if err := m.fillPage(); err != nil && (!errors.Is(err, ErrMirrorBehind) || len(m.events) == 0) {
+			return api.EventPage{}, err
+		}
+	}
+	if len(m.inputs) > 0 {
+		return api.EventPage{Events: m.events, Cursor: findCursorBefore(m.inputs[0].cursor, request.Backward)}, nil
+	}
+	return api.EventPage{Events: m.events, Cursor: examined.findExitCursor(request.Backward), End: examined == remaining}, nil
+}
+
+// findReadableHead returns the end of the longest prefix of the order in which
+// this node holds every event that can match streamPrefix.
+func (v *View) findReadableHead(order *mergelog.Order, streamPrefix string) (api.Cursor, error) {
+	head := order.End()
+	for index := range v.state.histories {
+		history := &v.state.histories[index]
+		if !canMatchRealm(streamPrefix, history.Realm) {
+			continue
+		}
+		found, err := v.openHistory(history)
+		if err != nil {
+			return 0, err
+		}
+		if readable := max(found.readable, found.base); readable < found.committed {
+			ordinal := uint64(readable + 1 - found.base)
+			span, err := order.FindSpan(firstMirrorIndex+mergelog.Source(index), ordinal)
+			if err != nil {
+				return 0, err
+			}
+			head = min(head, span.CursorOf(ordinal)-1)
+		}
+	}
+	return head, nil
+}
+
+// IsFiltered reports whether filter excludes any event.
+func IsFiltered(filter api.Filter) bool {
+	return filter.StreamPrefix != "" || len(filter.Types) > 0 || !filter.Since.IsZero() || !filter.Until.IsZero()
+}
+
+// narrowWindow returns the part of remaining that the page can reach. Without a
+// filter that is exactly the page, so no event is read in vain.
+func (m *merger) narrowWindow(remaining window) window {
+	if IsFiltered(m.request.Filter) {
+		return remaining
+	}
+	count := min(remaining.last-remaining.after, api.Cursor(m.request.Limit))
+	m.events = make([]api.Event, 0, count)
+	if m.request.Backward {
+		return window{after: remaining.last - count, last: remaining.last}
+	}
+	return window{after: remaining.after, last: remaining.after + count}
+}
+
+// openInputs adds an input for each source that has events in examined.
+func (m *merger) openInputs(v *View, examined window) error {
+	before, err := m.order.CountsAt(examined.after)
+	if err != nil {
+		return err
+	}
+	through, err := m.order.CountsAt(examined.last)
+	if err != nil {
+		return err
+	}
+	for id := range mergelog.Source(len(through)) {
+		name, realm := v.machine.realm, v.machine.realm
+		if id != mergelog.OwnSource {
+			history := &v.state.histories[id-firstMirrorIndex]
+			name, realm = history.Name, history.Realm
+		}
+		if before.Of(id) == through.Of(id) || !canMatchRealm(m.request.Filter.StreamPrefix, realm) {
+			continue
+		}
+		found, err := v.openSource(name)
+		if err != nil {
+			return err
+		}
+		input := &mergeInput{id: id, scan: scan{
+			source: found, request: m.request,
+			first: found.base + api.Position(before.Of(id)) + 1, last: found.base + api.Position(through.Of(id)),
+		}}
+		if err := m.locateInput(input); err != nil {
+			return err
+		}
+		heap.Push(m, input)
+	}
+	return nil
+}
+
+func (m *merger) locateInput(input *mergeInput) (err error) {
+	position := input.findNext()
+	if len(input.matches) > 0 {
+		position = input.matches[0].Position
+	}
+	ordinal := uint64(position - input.base)
+	if !input.span.Contains(ordinal) {
+		input.span, err = m.order.FindSpan(input.id, ordinal)
+	}
+	input.cursor = input.span.CursorOf(ordinal)
+	return err
+}
+
+func (m *merger) isPageFull() bool {
+	return len(m.events) >= m.request.Limit || m.byteCount >= api.MaxPageBytes
+}
+
+func (m *merger) fillPage() error {
+	for emptyReadCount := 0; len(m.inputs) > 0 && !m.isPageFull() && emptyReadCount < maxEmptyReads; {
+		input := m.inputs[0]
+		if len(input.matches) > 0 {
+			m.takeSpan(input)
+		} else if err := m.readChunk(input); err != nil {
+			return err
+		} else if len(input.matches) == 0 && !input.isDone() {
+			emptyReadCount++
+		}
+		if len(input.matches) == 0 && input.isDone() {
+			heap.Pop(m)
+			continue
+		}
+		if err := m.locateInput(input); err != nil {
+			return err
+		}
+		heap.Fix(m, 0)
+	}
+	return nil
+}
+
+// readChunk reads the next matches of input. With a filter, the share of each
+// source in the page is unknown, so chunks start small and double.
+func (m *merger) readChunk(input *mergeInput) (err error) {
+	maxEvents := m.request.Limit - len(m.events)
+	if IsFiltered(m.request.Filter) {
+		maxEvents = min(maxEvents, max(2*input.chunkEvents, maxEvents/len(m.inputs), minChunkEvents))
+		input.chunkEvents = maxEvents
+	}
+	input.matches, err = input.read(maxEvents, max((api.MaxPageBytes-m.byteCount)/len(m.inputs), minChunkBytes))
+	return err
+}
+
+// takeSpan moves the matches in the current span of input to the page.
+func (m *merger) takeSpan(input *mergeInput) {
+	for ; len(input.matches) > 0 && !m.isPageFull(); input.matches = input.matches[1:] {
+		match := &input.matches[0]
+		ordinal := uint64(match.Position - input.base)
+		if !input.span.Contains(ordinal) {
+			return
+		}
+		match.Cursor = input.span.CursorOf(ordinal)
+		m.events, m.byteCount = append(m.events, *match), m.byteCount+len(match.Data)+len(match.Metadata)
+	}
+}
+
+// The following methods implement heap.Interface.
+
+func (m *merger) Len() int { return len(m.inputs) }
+
+func (m *merger) Less(i, j int) bool {
+	return (m.inputs[i].cursor < m.inputs[j].cursor) != m.request.Backward
+}
+
+func (m *merger) Swap(i, j int) { m.inputs[i], m.inputs[j] = m.inputs[j], m.inputs[i] }
+
+func (m *merger) Push(input any) { m.inputs = append(m.inputs, input.(*mergeInput)) }
+
+func (m *merger) Pop() any {
+	last := m.inputs[len(m.inputs)-1]
+	m.inputs = m.inputs[:len(m.inputs)-1]
+	return last
+}

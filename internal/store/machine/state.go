@@ -1,0 +1,176 @@
+package machine
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/store/mergelog"
+)
+
+const (
+	manifestVersion  = 1
+	maxRecentMarks   = 32
+	maxHistoryCount  = mergelog.MaxSources - 1
+	firstMirrorIndex = mergelog.OwnSource + 1
+)
+
+// History is one mirrored log. An origin has one current history, and one
+// archived history for each fork that an operator has resolved.
+type History struct {
+	Origin
+	// Name is what readers call the history: Realm, or the name of the archive.
+	Name string
+	// Number counts the earlier histories of Realm.
+	Number uint64
+	// Base ends the prefix shared with the previous history, which is not merged a second time.
+	Base event.Mark
+	// ForkLineage is the lineage of the source that caused Fork.
+	ForkLineage Lineage
+
+	// recentMarks samples the committed watermarks, more sparsely the older they
+	// are, so that a node that lags can verify and read a prefix. It is not replicated.
+	recentMarks []event.Mark
+}
+
+// IsArchive reports whether a later history has replaced this one.
+func (h *History) IsArchive() bool { return h.Name != h.Realm }
+
+// LogName identifies the history among peers and on disk. Unlike Name it never changes.
+func (h *History) LogName() string { return fmt.Sprintf("%s.%d", h.Realm, h.Number) }
+
+// HasPendingFence reports whether the watermark has yet to pass the last fence.
+func (h *History) HasPendingFence() bool {
+	return len(h.Fences) > 0 && h.Fences[len(h.Fences)-1].Parent == h.Watermark
+}
+
+func (h *History) advance(mark event.Mark) {
+	if len(h.recentMarks) >= maxRecentMarks {
+		thinned := make([]event.Mark, 0, maxRecentMarks)
+		for index := 0; index < len(h.recentMarks); index += 2 {
+			thinned = append(thinned, h.recentMarks[index])
+		}
+		h.recentMarks = thinned
+	}
+	h.recentMarks, h.Watermark = append(h.recentMarks, h.Watermark), mark
+}
+
+// state is the replicated state besides the content of the logs. A published
+// state is never modified: its slices are copied on write.
+type state struct {
+	ownEnd api.Position
+	// commitTime is the time of the event at ownEnd.
+	commitTime time.Time
+	mergeTip   mergelog.Tip
+	// histories[i] is source firstMirrorIndex+i of the merged order.
+	histories []History
+	// fullNodes names the nodes that have reported a nearly full disk.
+	fullNodes []string
+}
+
+func newEmptyState() state { return state{commitTime: time.UnixMicro(0).UTC()} }
+
+// findHistory returns the index of the history that readers call name, or -1.
+func (s *state) findHistory(name string) int {
+	for index := range s.histories {
+		if s.histories[index].Name == name {
+			return index
+		}
+	}
+	return -1
+}
+
+// Manifest is the state of a Machine, with the marks that identify the content
+// of its own log and merge log. It is the payload of checkpoints and snapshots.
+type Manifest struct {
+	Realm              string
+	OwnMark, MergeMark event.Mark
+	state              state
+}
+
+// NewManifest returns the manifest of a realm without mirrors, whose own log
+// ends at mark with an event committed at commitTime.
+func NewManifest(realm string, mark event.Mark, commitTime time.Time) Manifest {
+	return Manifest{Realm: realm, OwnMark: mark, state: state{ownEnd: mark.Position, commitTime: commitTime}}
+}
+
+// Histories returns the mirrored logs. The result must not be modified.
+func (m Manifest) Histories() []History { return slices.Clip(m.state.histories) }
+
+// Encode returns the durable form of the manifest.
+func (m Manifest) Encode() []byte {
+	buffer := event.AppendMark(event.AppendMark(codec.AppendBytes(nil, m.Realm), m.OwnMark), m.MergeMark)
+	buffer = binary.AppendVarint(buffer, m.state.commitTime.UnixMicro())
+	buffer = mergelog.AppendTip(buffer, m.state.mergeTip)
+	buffer = appendList(buffer, m.state.histories, appendHistory)
+	buffer = appendList(buffer, m.state.fullNodes, codec.AppendBytes[string])
+	return codec.EncodeEnvelope(manifestVersion, buffer)
+}
+
+// DecodeManifest decodes what Manifest.Encode returned.
+func DecodeManifest(data []byte) (Manifest, error) {
+	payload, err := codec.DecodeEnvelope(data, manifestVersion)
+	if err != nil {
+		return Manifest{}, fmt.Errorf("store manifest: %w", err)
+	}
+	reader := codec.NewReader(payload)
+	manifest := Manifest{Realm: readRealm(reader), OwnMark: event.ReadMark(reader), MergeMark: event.ReadMark(reader)}
+	manifest.state = state{
+		ownEnd:     manifest.OwnMark.Position,
+		commitTime: readTime(reader),
+		mergeTip:   mergelog.ReadTip(reader),
+		histories:  readList(reader, readHistory),
+		fullNodes:  readList(reader, (*codec.Reader).Text),
+	}
+	if manifest.state.mergeTip.End != manifest.MergeMark.Position || len(manifest.state.histories) > maxHistoryCount {
+		reader.Fail()
+	}
+	if err := reader.Finish(); err != nil {
+		return Manifest{}, fmt.Errorf("store manifest: %w", err)
+	}
+	return manifest, nil
+}
+
+// readRealm reads a realm name. Realm names become directory names, so an invalid one is malformed.
+func readRealm(reader *codec.Reader) string {
+	realm := reader.Text()
+	if api.ValidateRealm(realm) != nil {
+		reader.Fail()
+	}
+	return realm
+}
+
+func readTime(reader *codec.Reader) time.Time { return time.UnixMicro(reader.Varint()).UTC() }
+
+func appendHistory(buffer []byte, history History) []byte {
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, history.Realm), history.Name)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, history.Number), history.Generation)
+	buffer = event.AppendMark(event.AppendMark(buffer, history.Base), history.Watermark)
+	buffer = history.ForkLineage.Append(codec.AppendBytes(buffer, history.Fork))
+	return appendList(buffer, history.Fences, appendFence)
+}
+
+func readHistory(reader *codec.Reader) History {
+	var history History
+	history.Realm, history.Name = readRealm(reader), readRealm(reader)
+	history.Number, history.Generation = reader.Uvarint(), reader.Uvarint()
+	history.Base, history.Watermark = event.ReadMark(reader), event.ReadMark(reader)
+	history.Fork, history.ForkLineage = reader.Text(), ReadLineage(reader)
+	history.Fences = readList(reader, readFence)
+	if history.Base.Position > history.Watermark.Position {
+		reader.Fail()
+	}
+	return history
+}
+
+func appendFence(buffer []byte, fence Fence) []byte {
+	return binary.AppendVarint(appendIncarnation(buffer, fence.Incarnation), fence.Time.UnixMicro())
+}
+
+func readFence(reader *codec.Reader) Fence {
+	return Fence{Incarnation: readIncarnation(reader), Time: readTime(reader)}
+}

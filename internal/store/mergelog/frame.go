@@ -1,0 +1,147 @@
+package mergelog
+
+import (
+	"fmt"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+)
+
+const cachedFrameCount = 8
+
+// frame is the decoded form of a frame, or of its first records. It is immutable once loaded.
+type frame struct {
+	start, end             Counts
+	startCursor, endCursor api.Cursor
+	// spans has the spans of each Source in ascending order.
+	spans [][]Span
+}
+
+func (f *frame) addRecord(data []byte, startsFrame bool) error {
+	reader, counts, err := openRecord(data, startsFrame)
+	if err != nil {
+		return err
+	}
+	if startsFrame {
+		f.start, f.end = counts, counts.clone()
+		f.startCursor = api.Cursor(counts.sum())
+		f.endCursor = f.startCursor
+	}
+	for reader.Len() > 0 {
+		run, err := readRun(reader)
+		if err != nil {
+			return err
+		}
+		for int(run.Source) >= len(f.spans) {
+			f.spans = append(f.spans, nil)
+		}
+		before := f.end.Of(run.Source)
+		f.spans[run.Source] = append(f.spans[run.Source], Span{First: before + 1, Last: before + run.Count, firstCursor: f.endCursor + 1})
+		f.end, f.endCursor = f.end.add(run), f.endCursor+api.Cursor(run.Count)
+	}
+	return nil
+}
+
+// allSources stands for the merged order itself in a target.
+const allSources Source = -1
+
+// target is the event with the given ordinal, from 1, among the events of source.
+type target struct {
+	source  Source
+	ordinal uint64
+}
+
+func (t target) isAfter(counts Counts) bool {
+	if t.source == allSources {
+		return t.ordinal > counts.sum()
+	}
+	return t.ordinal > counts.Of(t.source)
+}
+
+func (f *frame) contains(t target) bool {
+	if f == nil {
+		return false
+	}
+	if t.source == allSources {
+		return f.startCursor < api.Cursor(t.ordinal) && api.Cursor(t.ordinal) <= f.endCursor
+	}
+	return t.isAfter(f.start) && !t.isAfter(f.end)
+}
+
+// Reader finds frames in a merge log and caches a few. It is safe for
+// concurrent use, and must be replaced if records that it has read are truncated.
+type Reader struct {
+	log       *eventlog.Log
+	frames    [cachedFrameCount]atomic.Pointer[frame]
+	loadCount atomic.Uint32
+}
+
+// NewReader returns a Reader of log.
+func NewReader(log *eventlog.Log) *Reader { return &Reader{log: log} }
+
+// findFrame returns the frame of t, which must be in the records up to end.
+func (r *Reader) findFrame(t target, end api.Position) (*frame, error) {
+	for index := range r.frames {
+		if cached := r.frames[index].Load(); cached.contains(t) {
+			return cached, nil
+		}
+	}
+	first, err := r.searchFrameStart(t, end)
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := r.loadFrame(first, min(end, first+recordsPerFrame-1))
+	if err != nil {
+		return nil, err
+	}
+	if !loaded.contains(t) {
+		return nil, fmt.Errorf("%w: merge frame at record %d lacks event %d of source %d", codec.ErrMalformed, first, t.ordinal, t.source)
+	}
+	r.frames[r.loadCount.Add(1)%cachedFrameCount].Store(loaded)
+	return loaded, nil
+}
+
+// searchFrameStart returns the first position of the last frame that starts
+// before t. It decides the frame number bit by bit, so the probed blocks stay
+// the same, and stay cached, while the log grows.
+func (r *Reader) searchFrameStart(t target, end api.Position) (api.Position, error) {
+	first := api.Position(1)
+	for bit := bits.Len64(uint64(end/recordsPerFrame)) - 1; bit >= 0; bit-- {
+		probe := first + recordsPerFrame<<bit
+		if probe > end {
+			continue
+		}
+		block, err := r.log.ReadBlock(probe, eventlog.AllColumns)
+		if err != nil {
+			return 0, err
+		}
+		_, counts, err := openRecord(block.Event(int(probe-block.First())).Data, true)
+		if err != nil {
+			return 0, err
+		}
+		if t.isAfter(counts) {
+			first = probe
+		}
+	}
+	return first, nil
+}
+
+func (r *Reader) loadFrame(first, last api.Position) (*frame, error) {
+	loaded := &frame{}
+	for position := first; position <= last; {
+		block, err := r.log.ReadBlock(position, eventlog.AllColumns)
+		if err != nil {
+			return nil, err
+		}
+		for index := int(position - block.First()); index < block.Len() && position <= last; index++ {
+			if err := loaded.addRecord(block.Event(index).Data, position == first); err != nil {
+				return nil, fmt.Errorf("merge record %d: %w", position, err)
+			}
+			position++
+		}
+	}
+	return loaded, nil
+}

@@ -1,0 +1,175 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/machine"
+)
+
+const (
+	// progressInterval is how long a waiting filtered replay holds back a page that only advances the cursor.
+	progressInterval = time.Second
+	// recheckInterval is how often a waiting read checks that this node can still
+	// answer, so that a subscription leaves a node that is cut off.
+	recheckInterval = 5 * time.Second
+)
+
+// ReadStream implements api.Store, except that the page has no Mirror.
+func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (page api.StreamPage, err error) {
+	if err := machine.ResolveStreamRequest(&request); err != nil {
+		return page, err
+	}
+	plan := readPlan{isStale: request.Stale, minPosition: request.MinPosition}
+	plan.realm, _ = api.SplitStream(request.Stream)
+	if request.Wait && !request.Backward {
+		plan.watchKey, plan.interval = watchKey{name: request.Stream}, recheckInterval
+	}
+	err = s.runRead(ctx, plan, func(view *machine.View, _ bool) (isComplete bool, err error) {
+		page, err = view.ReadStream(request)
+		return len(page.Events) > 0 || page.Sealed, err
+	})
+	return page, err
+}
+
+// ReadEvents implements api.Store, except that the page has no Mirror.
+func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (page api.EventPage, err error) {
+	if err := machine.ResolveEventsRequest(&request); err != nil {
+		return page, err
+	}
+	plan := readPlan{realm: request.Realm, isStale: request.Stale, minPosition: request.MinPosition}
+	if request.Wait && !request.Backward {
+		plan.watchKey, plan.interval = watchKey{name: request.Filter.StreamPrefix, isPrefix: true}, recheckInterval
+		if request.Realm != "" && !strings.HasPrefix(plan.watchKey.name, request.Realm+"/") {
+			plan.watchKey.name = request.Realm + "/"
+		}
+		if machine.IsFiltered(request.Filter) {
+			plan.interval = progressInterval
+		}
+	}
+	after := request.After
+	err = s.runRead(ctx, plan, func(view *machine.View, isOverdue bool) (isComplete bool, err error) {
+		if page, err = view.ReadEvents(request); err != nil {
+			return false, err
+		}
+		request.After = page.Cursor
+		return len(page.Events) > 0 || !page.End || isOverdue && page.Cursor > after, nil
+	})
+	return page, err
+}
+
+// ListStreams implements api.Store.
+func (s *Store) ListStreams(ctx context.Context, request api.ListStreamsRequest) (list api.StreamList, err error) {
+	if err := machine.ResolveListRequest(&request); err != nil {
+		return list, err
+	}
+	err = s.runRead(ctx, readPlan{isStale: request.Stale}, func(view *machine.View, _ bool) (isComplete bool, err error) {
+		list, err = view.ListStreams(request)
+		return true, err
+	})
+	return list, err
+}
+
+// readPlan says when a read may start and what it waits for.
+type readPlan struct {
+	// realm is empty for a read of all realms.
+	realm       string
+	isStale     bool
+	minPosition api.Position
+	// A read with a non-zero interval is repeated until it is complete: after
+	// each event that watchKey selects, and once per interval.
+	watchKey watchKey
+	interval time.Duration
+}
+
+// readAttempt reads from view. The parameter isOverdue is true once the interval of the plan has passed.
+type readAttempt func(view *machine.View, isOverdue bool) (isComplete bool, err error)
+
+// runRead returns nil or an *api.Error.
+func (s *Store) runRead(ctx context.Context, plan readPlan, attempt readAttempt) error {
+	err := s.admitRead(ctx, plan.isStale)
+	if err == nil && plan.minPosition > 0 {
+		err = s.waitForPosition(ctx, plan)
+	}
+	if err == nil && plan.interval > 0 {
+		err = s.repeatRead(ctx, plan, attempt)
+	} else if err == nil {
+		_, err = s.readView(ctx, s.machine.View(), attempt, false)
+	}
+	return s.convertError(ctx, err)
+}
+
+// convertError returns nil or an *api.Error.
+func (s *Store) convertError(ctx context.Context, err error) error {
+	if err == nil {
+		return nil
+	}
+	if isBlocked(err) || ctx.Err() != nil || s.lifetime.Err() != nil {
+		return api.AsError(err, api.CodeUnavailable)
+	}
+	return api.AsError(err, api.CodeInternal)
+}
+
+// admitRead returns once the current view has every entry committed before the
+// call or, with isStale, is a committed prefix. Watermarks are entries too, which
+// is why reads of a mirror never move backwards between nodes.
+func (s *Store) admitRead(ctx context.Context, isStale bool) error {
+	if !isStale {
+		return s.consensus.ReadBarrier(ctx)
+	}
+	if status := s.consensus.Status(); status.Damaged || s.machine.View().Position() == 0 {
+		return api.Errorf(api.CodeUnavailable, "node %s cannot answer: %s", s.config.Node, cmp.Or(status.Detail, "it has no data yet"))
+	}
+	return nil
+}
+
+// readView keeps to one view while it waits for data, so its goal does not move under load.
+func (s *Store) readView(ctx context.Context, view *machine.View, attempt readAttempt, isOverdue bool) (isComplete bool, err error) {
+	err = s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() (err error) {
+		isComplete, err = attempt(view, isOverdue)
+		return err
+	})
+	return isComplete, err
+}
+
+func (s *Store) waitForPosition(ctx context.Context, plan readPlan) error {
+	plan.watchKey, plan.interval = watchKey{name: plan.realm + "/", isPrefix: true}, recheckInterval
+	return s.repeatRead(ctx, plan, func(view *machine.View, _ bool) (bool, error) {
+		position, err := view.ReadablePosition(plan.realm)
+		return position >= plan.minPosition, err
+	})
+}
+
+func (s *Store) repeatRead(ctx context.Context, plan readPlan, attempt readAttempt) error {
+	watch := s.watchers.add(plan.watchKey)
+	defer s.watchers.remove(watch)
+	ticker := time.NewTicker(plan.interval)
+	defer ticker.Stop()
+	archiveCount := s.machine.View().CountArchives(plan.realm)
+	for waited := time.Duration(0); ; {
+		changed, view := watch.Changed(), s.machine.View()
+		if view.CountArchives(plan.realm) != archiveCount {
+			return api.Errorf(api.CodeFailedPrecondition, "a fork of realm %q was resolved during the read; its versions and positions now refer to another history", plan.realm)
+		}
+		if isComplete, err := s.readView(ctx, view, attempt, waited > 0); isComplete || err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+			if waited += plan.interval; waited%recheckInterval != 0 {
+				continue
+			}
+			if err := s.admitRead(ctx, plan.isStale); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.lifetime.Done():
+			return api.Errorf(api.CodeUnavailable, "node %s is stopping", s.config.Node)
+		}
+	}
+}

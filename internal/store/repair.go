@@ -1,0 +1,116 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/transfer"
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+const (
+	// repairInterval finds damage that nobody waits for, and repeats failed repairs.
+	repairInterval = 2 * time.Second
+	// The scrubber reads scrubStepBytes per scrubStepInterval: 8 MiB/s.
+	scrubStepBytes    = 1 << 20
+	scrubStepInterval = 125 * time.Millisecond
+	// After a pass the scrubber pauses scrubPauseFactor times as long as the pass took, but at most maxScrubPause.
+	scrubPauseFactor = 20
+	maxScrubPause    = 24 * time.Hour
+)
+
+func (s *Store) requestRepair() {
+	select {
+	case s.repairRequests <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) runRepairs(ctx context.Context) error {
+	ticker := time.NewTicker(repairInterval)
+	defer ticker.Stop()
+	for hasFailed := false; ; {
+		select {
+		case <-ticker.C:
+		case <-s.repairRequests:
+		case <-ctx.Done():
+			return nil
+		}
+		logs, err := s.machine.View().OpenLogs()
+		for _, log := range logs {
+			err = errors.Join(err, s.repairLog(ctx, log))
+		}
+		if err != nil && !hasFailed && ctx.Err() == nil {
+			slog.Error("cannot repair damaged blocks yet; retrying", "error", err)
+		}
+		if hasFailed = err != nil; hasFailed {
+			_ = notify.Sleep(ctx, retryInterval)
+		}
+	}
+}
+
+// repairLog replaces each known damaged range of log by the copy of a peer.
+func (s *Store) repairLog(ctx context.Context, log machine.Log) (err error) {
+	s.repairMutex.Lock()
+	defer s.repairMutex.Unlock()
+	for _, damaged := range log.Events.Damaged() {
+		err = errors.Join(err, s.repairRange(ctx, log, damaged))
+	}
+	return err
+}
+
+func (s *Store) repairRange(ctx context.Context, log machine.Log, damaged eventlog.Range) error {
+	failures := fmt.Errorf("no peer supplied positions %v of log %s", damaged, log.Name)
+	for _, peer := range s.listPeers() {
+		err := s.runTransfer(ctx, peer, func(ctx context.Context, conn *transport.Conn, _ func()) error {
+			return transfer.Repair(ctx, conn, log.PeerName, log.Events, damaged)
+		})
+		if err == nil {
+			slog.Warn("repaired damaged blocks", "log", log.Name, "positions", damaged.String(), "peer", peer.Name)
+			s.repairedRanges.Add(1)
+			s.dataArrived.Broadcast()
+			return nil
+		}
+		failures = fmt.Errorf("%w; %s: %w", failures, peer.Name, err)
+	}
+	return failures
+}
+
+func (s *Store) runScrubber(ctx context.Context) error {
+	// Damage is likeliest after a restart, so the first pass starts early.
+	for pause := s.config.ScrubInterval / 6; notify.Sleep(ctx, pause) == nil; {
+		start := time.Now()
+		logs, _ := s.machine.View().OpenLogs() // runRepairs reports a log that cannot be opened.
+		for _, log := range logs {
+			if err := scrubLog(ctx, log, scrubStepInterval); err != nil && ctx.Err() == nil {
+				slog.Warn("scrubbing failed", "log", log.Name, "error", err)
+			}
+			if err := s.checkDivergence(ctx, log); err != nil {
+				return err
+			}
+		}
+		pause = max(s.config.ScrubInterval, min(scrubPauseFactor*time.Since(start), maxScrubPause))
+	}
+	return nil
+}
+
+// scrubLog checks every block and index file of log, with a pause after each
+// step. The log then reports damaged blocks; a damaged index is rebuilt.
+func scrubLog(ctx context.Context, log machine.Log, pause time.Duration) error {
+	next, err := log.Events.Scrub(0, scrubStepBytes)
+	for next != 0 && err == nil && notify.Sleep(ctx, pause) == nil {
+		next, err = log.Events.Scrub(next, scrubStepBytes)
+	}
+	for isDone := log.Indexed == nil; !isDone && err == nil && ctx.Err() == nil; {
+		if isDone, err = log.Indexed.ScrubIndexes(scrubStepBytes); !isDone {
+			_ = notify.Sleep(ctx, pause)
+		}
+	}
+	return errors.Join(err, ctx.Err())
+}

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/notify"
+)
+
+// readinessLag is how long a running node's mirrors may trail the watermarks before it is not ready.
+const readinessLag = 30 * time.Second
+
+// Status returns the node's status without Release, Mirrors and Links.
+func (s *Store) Status() api.Status {
+	current := s.consensus.Status()
+	view := s.machine.View()
+	status := api.Status{
+		Realm: s.config.Realm, Node: s.config.Node, State: current.State, Leader: current.Leader, Term: current.Term,
+		Position: view.Position(), Cursor: view.Cursor(), Detail: current.Detail, Members: slices.Clone(current.Members),
+	}
+	if current.Confirmed && !current.Damaged {
+		// Under load a mirror is always a moment behind, so the node is compared
+		// with an earlier view, but with none from before its confirmation.
+		s.readinessTarget.CompareAndSwap(nil, view)
+		err := cmp.Or(s.readinessTarget.Load(), view).CheckMirrorsWhole()
+		if status.Ready = err == nil; !status.Ready {
+			status.Detail = cmp.Or(status.Detail, err.Error())
+		}
+	}
+	if err := s.checkDiskAdmission(); err != nil {
+		status.Detail = cmp.Or(status.Detail, api.AsError(err, api.CodeDiskFull).Message)
+	}
+	return status
+}
+
+// MirrorsWhole reports whether this node holds every mirrored event up to the current watermarks.
+func (s *Store) MirrorsWhole() bool { return s.machine.View().CheckMirrorsWhole() == nil }
+
+// RepairedRanges returns the count of damaged ranges that this process has repaired from peers.
+func (s *Store) RepairedRanges() uint64 { return s.repairedRanges.Load() }
+
+func (s *Store) runReadinessMonitor(ctx context.Context) error {
+	for {
+		target, next := s.readinessTarget.Load(), s.machine.View()
+		if err := notify.Sleep(ctx, readinessLag); err != nil {
+			return err
+		}
+		if target != nil {
+			s.readinessTarget.CompareAndSwap(target, next)
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/transport"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// Config configures a Store. A zero duration or size selects the default.
+type Config struct {
+	FS vfs.FS
+	// Directory is the node's data directory.
+	Directory string
+	Realm     string
+	Node      string
+	Members   []api.Member
+	// Network reaches the other nodes of the realm.
+	Network transport.Network
+	// Now is the wall clock; nil selects time.Now.
+	Now func() time.Time
+
+	// Consensus has the timing and the checkpoint thresholds. Open sets its other fields.
+	Consensus consensus.Config
+	Resources storage.ResourceOptions
+	// MinFreeBytes is the free disk space below which appends are refused. Default: 256 MiB.
+	MinFreeBytes uint64
+	// ReadTimeout bounds the wait of a read for mirrored events or a repair. Default: 5 s.
+	ReadTimeout time.Duration
+	// ScrubInterval is the shortest pause between two passes of the scrubber. Default: 1 min.
+	ScrubInterval time.Duration
+}
+
+// Store is the event store of one node. Its methods are safe for concurrent use.
+type Store struct {
+	config    Config
+	lock      io.Closer
+	resources *storage.Resources
+	machine   *machine.Machine
+	consensus *consensus.Node
+
+	// lifetime is canceled when the store stops.
+	lifetime  context.Context
+	stop      context.CancelFunc
+	closeOnce sync.Once
+
+	watchers       watchers
+	originsChanged notify.Broadcaster
+	// dataArrived signals that a mirror has advanced or a block was repaired.
+	dataArrived     notify.Broadcaster
+	repairRequests  chan struct{}
+	repairMutex     sync.Mutex
+	repairedRanges  atomic.Uint64
+	disk            diskMonitor
+	readinessTarget atomic.Pointer[machine.View]
+	// foundingMutex allows one Init or Restore at a time.
+	foundingMutex sync.Mutex
+}
+
+// Open locks config.Directory, recovers its state and registers the peer protocols.
+func Open(config Config) (*Store, error) {
+	config.MinFreeBytes = cmp.Or(config.MinFreeBytes, 256<<20)
+	config.ReadTimeout = cmp.Or(config.ReadTimeout, 5*time.Second)
+	config.ScrubInterval = cmp.Or(config.ScrubInterval, time.Minute)
+	if err := config.FS.MkdirAll(config.Directory); err != nil {
+		return nil, err
+	}
+	lock, err := config.FS.Lock(filepath.Join(config.Directory, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("lock the data directory: %w", err)
+	}
+	s := &Store{config: config, lock: lock, resources: storage.NewResources(config.Resources), repairRequests: make(chan struct{}, 1)}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
+	if err := s.openComponents(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	s.checkFreeSpace()
+	config.Network.Handle(TransferChannel, s.serveTransfer)
+	config.Network.Handle(probeChannel, s.serveProbe)
+	return s, nil
+}
+
+func (s *Store) openComponents() (err error) {
+	if err := s.setAsideDivergedLogs(); err != nil {
+		return err
+	}
+	s.machine, err = machine.Open(machine.Config{
+		FS: s.config.FS, Directory: s.buildPath(), Realm: s.config.Realm,
+		Resources: s.resources, Fetch: s.fetchFromPeers, OnChange: s.handleChange,
+	})
+	if err != nil {
+		return err
+	}
+	config := s.config.Consensus
+	config.FS, config.Directory = s.config.FS, filepath.Join(s.config.Directory, "raft")
+	config.Realm, config.Node, config.Members = s.config.Realm, s.config.Node, s.config.Members
+	config.Network, config.Now, config.Machine = s.config.Network, s.config.Now, retryingMachine{Machine: s.machine, store: s}
+	s.consensus, err = consensus.Open(config)
+	return err
+}
+
+// buildPath returns a path below the store's part of the data directory.
+func (s *Store) buildPath(names ...string) string {
+	return filepath.Join(s.config.Directory, "store", filepath.Join(names...))
+}
+
+// Run runs consensus and the background work until ctx is done or one of them
+// fails, and then closes the store.
+func (s *Store) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, s.stop)
+	for _, run := range []func(context.Context) error{
+		s.consensus.Run, s.resources.Run, s.runMirrorMonitors, s.runDiskMonitor, s.runReadinessMonitor, s.runRepairs, s.runScrubber,
+	} {
+		group.Go(func() error {
+			if err := run(ctx); ctx.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), s.Close())
+}
+
+// Close releases the files of a store that is not running.
+func (s *Store) Close() (err error) {
+	s.closeOnce.Do(func() {
+		if s.stop(); s.machine != nil {
+			err = s.machine.Close()
+		}
+		err = errors.Join(err, s.lock.Close())
+	})
+	return err
+}
+
+// Realm returns the name of the store's realm.
+func (s *Store) Realm() string { return s.config.Realm }
+
+// Consensus returns the node's member of the realm's Raft group.
+func (s *Store) Consensus() *consensus.Node { return s.consensus }
+
+// OwnLog returns the realm's own log. On a confirmed node it holds committed events only.
+func (s *Store) OwnLog() *storage.Log { return s.machine.OwnLog() }
+
+// Append validates and proposes an append to streams of this realm, and passes
+// the outcome to done, perhaps before it returns. It does not keep appends.
+func (s *Store) Append(appends []api.StreamAppend, done api.AppendCallback) {
+	if err := machine.ValidateAppend(s.config.Realm, appends); err != nil {
+		done(nil, err)
+	} else if err := s.checkDiskAdmission(); err != nil {
+		done(nil, err)
+	} else {
+		s.consensus.Propose(machine.NewProposal(machine.EncodeAppend(appends), done))
+	}
+}
+
+// commit proposes command and waits until this node has applied it.
+func (s *Store) commit(ctx context.Context, command []byte) error {
+	outcome := make(chan error, 1)
+	s.consensus.Propose(machine.NewProposal(command, func(_ []api.AppendResult, err error) { outcome <- err }))
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return api.AsError(ctx.Err(), api.CodeOutcomeUnknown)
+	}
+}
+
+// handleChange runs on the apply goroutine.
+func (s *Store) handleChange(change machine.Change) {
+	s.watchers.notifyEvents(change.Events)
+	s.countWrittenBytes(change.Events)
+	if change.Snapshot {
+		s.readinessTarget.Store(nil)
+		s.watchers.notifyPrefix("")
+	}
+	if change.Origins {
+		s.originsChanged.Broadcast()
+	}
+}
