@@ -14,7 +14,7 @@ const (
 	// initialCatchUpRate is where each catch-up starts.
 	initialCatchUpRate = 16 << 20
 
-	rateIncrease = 1.25
+	rateIncrease = 1.15
 	rateDecrease = 0.7
 	// A latency is high above latencyFactor times its baseline plus latencySlack.
 	latencyFactor = 1.5

@@ -1,0 +1,163 @@
+package shipping
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/consensus"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+)
+
+const (
+	// The pause between steps grows with their cost, which bounds the coordinator's share of a core.
+	minStepPause       = 2 * time.Millisecond
+	stepPausePerMirror = 100 * time.Microsecond
+	// sampleInterval spaces the figures that change all the time. If every step
+	// reported them, each report would cause the next.
+	sampleInterval = 250 * time.Millisecond
+	// discoveryTimeout is how long a starting node waits to hear whether a peer has a link.
+	discoveryTimeout = time.Second
+)
+
+// coordinator owns the state of the decisions in package plan.
+type coordinator struct {
+	*Shipper
+	health   plan.Health
+	pacer    plan.Pacer
+	balancer plan.Balancer
+	// dialers is parallel to the configured uplinks.
+	dialers []*plan.Dialer
+
+	startedAt, sampledAt, publishedAt time.Time
+	appliedIndex                      uint64
+	publishedReport                   []byte
+	publishedContacts                 []byte
+}
+
+func newCoordinator(s *Shipper) *coordinator {
+	c := &coordinator{Shipper: s, startedAt: time.Now()}
+	for _, uplink := range s.config.Uplinks {
+		c.dialers = append(c.dialers, plan.NewDialer(uplink.Addresses, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))))
+	}
+	return c
+}
+
+func (c *coordinator) run(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		originsChanged, consensusChanged := c.store.OriginsChanged(), c.store.Consensus().Changed()
+		timer.Reset(time.Until(c.step(ctx, time.Now())))
+		if notify.Sleep(ctx, minStepPause+stepPausePerMirror*time.Duration(len(c.mirrors.list()))) != nil {
+			return
+		}
+		select {
+		case <-c.stepDue:
+		case <-originsChanged:
+		case <-consensusChanged:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// step publishes a new view, acts on it and returns the time of the next step.
+func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
+	status := c.store.Consensus().Status()
+	sampleDue := now.Sub(c.sampledAt) >= sampleInterval || now.Sub(c.publishedAt) >= plan.ReportInterval
+	if sampleDue {
+		c.sampledAt, c.appliedIndex = now, uint64(status.AppliedIndex)
+	}
+	c.peers.setMembers(ctx, status.Members)
+	view := c.buildView(ctx, now, &status)
+	c.view.Store(view)
+	c.viewChanged.Broadcast()
+
+	for _, mirror := range c.mirrors.list() {
+		mirror.assignSource(now, view, status.Confirmed && !c.store.DiskFull())
+	}
+	c.links.retireLinks(view)
+	if move, found := c.balancer.Step(now, view); found {
+		c.links.requestMove(move)
+	}
+	c.pacer.Step(now, plan.LoadSample{
+		SyncLatency: status.SyncLatency, CommitLatency: status.CommitLatency,
+		CommitIndex: uint64(status.CommitIndex), AppliedIndex: uint64(status.AppliedIndex),
+		PacedBytes:      c.throttle.pacedBytes.Load(),
+		PeersCatchingUp: view.ArePeersCatchingUp(), PeersCongested: view.ArePeersCongested(status.Leader),
+	})
+	c.throttle.setRate(c.pacer.Rate())
+	if sampleDue {
+		c.sampleStatus(now)
+	}
+	c.publishReport(now, view.Local, sampleDue)
+
+	next := c.publishedAt.Add(plan.ReportInterval)
+	if view.Local.CatchingUp || view.ArePeersCatchingUp() {
+		next = now.Add(plan.PacerInterval)
+	} else if len(view.Local.Links) > 0 {
+		next = c.sampledAt.Add(sampleInterval)
+	}
+	if status.Confirmed && (len(view.Reports) >= len(status.Members) || now.Sub(c.startedAt) >= discoveryTimeout) {
+		return c.dialUplinks(ctx, now, view, next)
+	}
+	return next
+}
+
+func (c *coordinator) buildView(ctx context.Context, now time.Time, status *consensus.Status) *plan.View {
+	origins, peers := c.listOrigins(), c.peers.listReports()
+	local := &plan.Report{
+		Node: c.config.Node, BootEpoch: status.BootEpoch, AppliedIndex: c.appliedIndex,
+		CatchingUp: c.pacer.IsCatchingUp(), Congested: c.pacer.IsCongested(),
+	}
+	local.Removing, local.Excluded = c.membership.listNames()
+	for _, origin := range origins {
+		c.mirrors.addOrigin(origin.Realm)
+	}
+	// Before it is confirmed, the node may know only watermarks of a history that was overwritten.
+	if status.Confirmed {
+		c.mirrors.startWriters(ctx)
+		local.Mirrors = c.mirrors.buildReports()
+	}
+	state := plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !c.store.DiskFull(), Origins: origins}
+	c.health.Update(now, state, local, peers)
+	local.Links = c.links.buildReports(local.HasQuorum)
+	return plan.NewView(local, peers)
+}
+
+// publishReport sends local to the peers if it has changed or a report is due.
+func (c *coordinator) publishReport(now time.Time, local *plan.Report, withContacts bool) {
+	gossip := plan.Gossip{Report: *local}
+	message := gossip.Encode()
+	due := !bytes.Equal(message, c.publishedReport) || now.Sub(c.publishedAt) >= plan.ReportInterval
+	c.publishedReport = message
+	if withContacts {
+		gossip.OriginContacts, gossip.LinkContacts = c.status.listContacts()
+		message = gossip.Encode()
+		due = due || len(local.Links) > 0 && !bytes.Equal(message, c.publishedContacts)
+		c.publishedContacts = message
+	}
+	if due {
+		c.publishedAt = now
+		c.peers.publishGossip(message)
+	}
+}
+
+// dialUplinks starts the attempts that are due, and returns the earlier of next and the next attempt.
+func (c *coordinator) dialUplinks(ctx context.Context, now time.Time, view *plan.View, next time.Time) time.Time {
+	for index, dialer := range c.dialers {
+		uplink := &c.config.Uplinks[index]
+		address, due := dialer.Step(now, view.NeedsLink(uplink.Realm))
+		if address != "" {
+			c.tasks.Go(func() { c.links.dialLink(ctx, dialRequest{uplink: uplink, address: address}) })
+		}
+		if !due.IsZero() && due.Before(next) {
+			next = due
+		}
+	}
+	return next
+}

@@ -1,0 +1,203 @@
+package shipping
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/shipping/mux"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+)
+
+const (
+	// maxForwardMessageBytes exceeds the encoding of the largest append and of its results.
+	maxForwardMessageBytes = 24 << 20
+	// forwardBudgetBytes bounds the forwarded appends in progress on a node. Each
+	// counts as at least minForwardBytes, which keeps them within mux.MaxStreams.
+	forwardBudgetBytes = 128 << 20
+	minForwardBytes    = 2 * forwardBudgetBytes / mux.MaxStreams
+	// Failed links end an append much sooner than this timeout, which grows with its size.
+	forwardTimeout           = 30 * time.Second
+	minForwardBytesPerSecond = 16 << 10
+)
+
+// forwardResponse is the JSON answer to a plan.ForwardRequest.
+type forwardResponse struct {
+	Results []api.AppendResult `json:"results,omitempty"`
+	Error   *api.Error         `json:"error,omitempty"`
+}
+
+func refuseForward(code api.Code, format string, arguments ...any) forwardResponse {
+	return forwardResponse{Error: api.Errorf(code, format, arguments...)}
+}
+
+// forwarder passes appends toward their owner and never queues them. Each hop
+// answers with a refusal only if it has not sent the append, or the next hop
+// refused it. Every other failure is api.CodeOutcomeUnknown.
+type forwarder struct {
+	*Shipper
+	budget *semaphore.Weighted
+}
+
+func newForwarder(shipper *Shipper) *forwarder {
+	return &forwarder{Shipper: shipper, budget: semaphore.NewWeighted(forwardBudgetBytes)}
+}
+
+// Forward appends to streams of another realm, with the results and errors of api.Store.Append.
+func (s *Shipper) Forward(ctx context.Context, appends []api.StreamAppend) ([]api.AppendResult, error) {
+	request := plan.ForwardRequest{Appends: appends}
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	response := s.forwarder.runAdmitted(ctx, len(request.Encode()), func(ctx context.Context) forwardResponse {
+		return s.forwarder.routeRequest(ctx, request)
+	})
+	if response.Error != nil {
+		return nil, response.Error
+	}
+	return response.Results, nil
+}
+
+// runAdmitted calls run with a timeout, if the budget has room for byteCount.
+func (f *forwarder) runAdmitted(ctx context.Context, byteCount int, run func(context.Context) forwardResponse) forwardResponse {
+	weight := int64(max(byteCount, minForwardBytes))
+	if !f.budget.TryAcquire(weight) {
+		return refuseForward(api.CodeOverloaded, "node %q has too many forwarded appends in progress; retry", f.config.Node)
+	}
+	defer f.budget.Release(weight)
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout+time.Duration(byteCount/minForwardBytesPerSecond)*time.Second)
+	defer cancel()
+	return run(ctx)
+}
+
+// routeRequest tries the routes to the owner until one does not refuse for lack of a route.
+func (f *forwarder) routeRequest(ctx context.Context, request plan.ForwardRequest) forwardResponse {
+	owner, view := request.Owner(), f.view.Load()
+	routes, complete := view.ChooseRoutes(&f.policy, &request)
+	var refusals plan.Refusals
+	for _, route := range routes {
+		request.Link = route.LinkID
+		if response := f.sendRequest(ctx, route.Node, request); response.Error == nil || !refusals.Add(response.Error) {
+			return response
+		}
+	}
+	switch {
+	case len(routes) == 0 && !view.Local.HasQuorum:
+		return refuseForward(api.CodeUnavailable, "node %q has no route to realm %q and cannot reach a majority of realm %q", f.config.Node, owner, f.config.Realm)
+	case !complete || f.policy.FindUplink(owner) != nil || f.mirrors.findMirror(owner) != nil && !f.policy.IsRelayed(owner):
+		refusals.Add(api.Errorf(api.CodeOwnerUnreachable, "realm %q has no working link toward realm %q; nothing was appended", f.config.Realm, owner))
+	default:
+		refusals.Add(api.Errorf(api.CodeUnknownRealm, "realm %q has no link to a realm %q", f.config.Realm, owner))
+	}
+	return forwardResponse{Error: refusals.Err()}
+}
+
+// sendRequest sends request over request.Link, which node carries.
+func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.ForwardRequest) (response forwardResponse) {
+	var message []byte
+	err := fmt.Errorf("%w: the link has closed", mux.ErrNotSent)
+	if node != f.config.Node {
+		message, err = f.peers.forwardThrough(ctx, node, request.Encode())
+	} else if carried := f.links.findLink(request.Link); carried != nil {
+		message, err = carried.Forward(ctx, request.Encode(), maxForwardMessageBytes)
+	}
+	if errors.Is(err, mux.ErrNotSent) {
+		return refuseForward(api.CodeOwnerUnreachable, "realm %q cannot reach realm %q: %v", f.config.Realm, request.Link.Realm, err)
+	}
+	if err == nil {
+		err = json.Unmarshal(message, &response)
+	}
+	if err == nil && response.Error == nil && len(response.Results) != len(request.Appends) {
+		err = fmt.Errorf("%d results for %d streams", len(response.Results), len(request.Appends))
+	}
+	if err != nil {
+		return forwardResponse{Error: api.Errorf(api.CodeOutcomeUnknown, "the append was sent toward realm %q, but no answer arrived (%v); retry with the same event IDs", request.Owner(), err)}
+	}
+	return response
+}
+
+// servePeer sends a peer's request over a link of this node.
+func (f *forwarder) servePeer(ctx context.Context, stream *mux.Stream) {
+	f.serveStream(ctx, stream, func(ctx context.Context, request plan.ForwardRequest) forwardResponse {
+		return f.sendRequest(ctx, f.config.Node, request)
+	})
+}
+
+// serveRealm appends or relays a request that the realm remote has sent.
+func (f *forwarder) serveRealm(ctx context.Context, remote string, stream *mux.Stream) {
+	f.serveStream(ctx, stream, func(ctx context.Context, request plan.ForwardRequest) forwardResponse {
+		request.Path = append(request.Path, remote)
+		switch owner := request.Owner(); {
+		case !f.policy.MayAppend(remote, owner) && f.mirrors.findMirror(owner) == nil:
+			return refuseForward(api.CodeUnknownRealm, "realm %q has no link to a realm %q", f.config.Realm, owner)
+		case !f.policy.MayAppend(remote, owner):
+			return refuseForward(api.CodePermissionDenied, "the relays of realm %q do not allow realm %q to append to realm %q", f.config.Realm, remote, owner)
+		case owner != f.config.Realm:
+			return f.routeRequest(ctx, request)
+		}
+		return f.appendLocally(ctx, request)
+	})
+}
+
+// serveStream answers one request, which it passes to handle once it is admitted and valid.
+func (f *forwarder) serveStream(ctx context.Context, stream *mux.Stream, handle func(context.Context, plan.ForwardRequest) forwardResponse) {
+	length, err := stream.PeekMessageLength()
+	if err != nil || length > maxForwardMessageBytes {
+		return
+	}
+	admitted := false
+	response := f.runAdmitted(ctx, int(length), func(ctx context.Context) forwardResponse {
+		admitted = true
+		request, err := readForwardRequest(stream)
+		if err != nil {
+			return forwardResponse{Error: api.AsError(err, api.CodeInvalidArgument)}
+		}
+		return handle(ctx, request)
+	})
+	if !admitted && stream.DiscardMessage() != nil {
+		return
+	}
+	if message, err := json.Marshal(response); err == nil {
+		_ = stream.WriteMessage(message)
+	}
+}
+
+func readForwardRequest(stream *mux.Stream) (request plan.ForwardRequest, err error) {
+	message, err := stream.ReadMessage(maxForwardMessageBytes)
+	if err != nil {
+		return request, err
+	}
+	if request, err = plan.DecodeForwardRequest(message); err != nil {
+		return request, err
+	}
+	return request, request.Validate()
+}
+
+func (f *forwarder) appendLocally(ctx context.Context, request plan.ForwardRequest) forwardResponse {
+	if authorize := f.config.AuthorizeForwarded; authorize != nil {
+		for _, realm := range request.Path {
+			if err := authorize(realm, request.Appends); err != nil {
+				return forwardResponse{Error: api.AsError(err, api.CodePermissionDenied)}
+			}
+		}
+	}
+	done := make(chan forwardResponse, 1)
+	f.store.Append(request.Appends, func(results []api.AppendResult, err error) {
+		if err != nil {
+			done <- forwardResponse{Error: api.AsError(err, api.CodeOutcomeUnknown)}
+			return
+		}
+		done <- forwardResponse{Results: results}
+	})
+	select {
+	case response := <-done:
+		return response
+	case <-ctx.Done():
+		return forwardResponse{Error: api.Errorf(api.CodeOutcomeUnknown, "realm %q did not commit the append in time; retry with the same event IDs", f.config.Realm)}
+	}
+}

@@ -1,0 +1,126 @@
+package shipping
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/shipping/link"
+	"github.com/kolvana/realmlog/internal/shipping/mux"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/store"
+	"github.com/kolvana/realmlog/internal/transfer"
+)
+
+const (
+	// Each batch of a live tail costs a sync on every receiving node. The log of an
+	// accepting realm goes to the whole fleet, so it is batched for longer.
+	uploadTailDelay   = 80 * time.Millisecond
+	downloadTailDelay = 200 * time.Millisecond
+	// relayedContactResolution limits what the contact times of idle relayed origins cost on a link.
+	relayedContactResolution = 15 * time.Second
+	generationCheckInterval  = time.Second
+)
+
+// linkHandler implements link.Handler for one link.
+type linkHandler struct {
+	*Shipper
+	// ctx outlives the link, for the dials that replace it.
+	ctx context.Context
+	// relayedContacts is what Advertise last returned, at relayedAt.
+	relayedContacts []plan.Contact
+	relayedAt       time.Time
+}
+
+func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
+	view := h.view.Load()
+	advertisement := plan.Advertisement{
+		HasQuorum: view.Local.HasQuorum,
+		Offers:    []plan.Offer{{Origin: h.config.Realm, End: h.store.OwnLog().End(), Distance: 1}},
+	}
+	if origin := h.readOrigin(carried.ID.Realm); origin.Fork == "" {
+		advertisement.Confirmed = origin.Watermark.Position
+	}
+	var contacts []plan.Contact
+	for _, realm := range carried.Mirrors {
+		origin, found := h.store.Origin(realm)
+		if !found || !h.policy.MayRead(carried.ID.Realm, realm) {
+			continue
+		}
+		advertisement.Offers = append(advertisement.Offers, plan.Offer{Origin: realm, End: origin.Watermark.Position, Distance: view.RelayDistance(realm)})
+		if contact, found := h.status.findOriginContact(realm); found {
+			contacts = append(contacts, contact)
+		}
+	}
+	if time.Since(h.relayedAt) >= relayedContactResolution || !slices.EqualFunc(contacts, h.relayedContacts, func(a, b plan.Contact) bool { return a.End == b.End }) {
+		h.relayedContacts, h.relayedAt = contacts, time.Now()
+	}
+	advertisement.Contacts = h.relayedContacts
+	return advertisement
+}
+
+func (h *linkHandler) HandleChange(carried *link.Link) {
+	h.mirrors.addOrigin(carried.ID.Realm)
+	h.recordContact(carried)
+	h.requestStep()
+}
+
+func (h *linkHandler) HandleMove(carried *link.Link, node string) {
+	uplink := h.policy.FindUplink(carried.ID.Realm)
+	// The configuration does not say which address is that of node. The others fail their handshake.
+	for _, address := range uplink.Addresses {
+		h.tasks.Go(func() {
+			h.links.dialLink(h.ctx, dialRequest{uplink: uplink, address: address, replaced: carried, node: node})
+		})
+	}
+}
+
+func (h *linkHandler) ServeForward(ctx context.Context, carried *link.Link, stream *mux.Stream) {
+	h.forwarder.serveRealm(ctx, carried.ID.Realm, stream)
+}
+
+func (h *linkHandler) ServeTransfer(ctx context.Context, carried *link.Link, stream *mux.Stream) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	options := transfer.ServeOptions{TailDelay: downloadTailDelay, Pace: h.throttle.newPace(h.throttle.sending)}
+	if carried.ID.Dialed {
+		options.TailDelay = uploadTailDelay
+	}
+	err := transfer.Serve(ctx, stream, func(origin string) (transfer.Source, error) {
+		if origin != h.config.Realm {
+			go h.cancelOnNewGeneration(ctx, h.readOrigin(origin), cancel)
+		}
+		source, lineage, err := h.resolveSource(carried.ID.Realm, origin)
+		return source, errors.Join(err, writeLineage(stream, lineage))
+	}, options)
+	slog.Debug("transfer to another realm ended", "remote_realm", carried.ID.Realm, "error", err)
+}
+
+func (h *linkHandler) resolveSource(remote, origin string) (source transfer.Source, lineage store.Lineage, err error) {
+	if !h.policy.MayRead(remote, origin) {
+		return source, nil, fmt.Errorf("the relays of realm %q do not allow realm %q to read %.80q", h.config.Realm, remote, origin)
+	}
+	if _, found := h.store.Origin(origin); !found && origin != h.config.Realm {
+		return source, nil, fmt.Errorf("realm %q has no mirror of %.80q", h.config.Realm, origin)
+	}
+	if !h.store.Consensus().Status().Confirmed {
+		return source, nil, fmt.Errorf("node %q is recovering", h.config.Node)
+	}
+	if source, err = h.store.Source(origin); err == nil {
+		lineage, err = h.store.Lineage(origin)
+	}
+	return source, lineage, err
+}
+
+// cancelOnNewGeneration ends the relay of a mirror that has been replaced and would never grow again.
+func (h *linkHandler) cancelOnNewGeneration(ctx context.Context, origin store.Origin, cancel context.CancelFunc) {
+	for notify.Sleep(ctx, generationCheckInterval) == nil {
+		if h.readOrigin(origin.Realm).Generation != origin.Generation {
+			cancel()
+		}
+	}
+}

@@ -1,0 +1,170 @@
+package shipping
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/shipping/link"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+// dialWarningInterval spaces the log lines of an outage.
+const dialWarningInterval = 5 * time.Minute
+
+// linkSet has the links that this node carries.
+type linkSet struct {
+	shipper *Shipper
+	mutex   sync.Mutex
+	// links is replaced, never modified.
+	links   []*link.Link
+	stopped bool
+	// warnedAt has, by realm, when a failed dial was last logged.
+	warnedAt sync.Map
+}
+
+// dialRequest describes one attempt to open an uplink.
+type dialRequest struct {
+	uplink  *Uplink
+	address string
+	// replaced and node are set if the other end of replaced asked for a move to node.
+	replaced *link.Link
+	node     string
+}
+
+func (l *linkSet) list() []*link.Link {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.links
+}
+
+func (l *linkSet) findLink(id plan.LinkID) *link.Link {
+	for _, carried := range l.list() {
+		if carried.ID == id {
+			return carried
+		}
+	}
+	return nil
+}
+
+func (l *linkSet) acceptLinks() {
+	acceptor := &link.Acceptor{
+		Admit: func() error {
+			if !l.shipper.view.Load().AcceptsLinks() {
+				return fmt.Errorf("node %s is not ready", l.shipper.config.Node)
+			}
+			return nil
+		},
+		Serve: func(ctx context.Context, accepted *link.Link) {
+			l.mutex.Lock()
+			l.addLocked(accepted)
+			l.mutex.Unlock()
+			l.runLink(ctx, accepted)
+		},
+	}
+	acceptor.Register(l.shipper.config.Links)
+}
+
+func (l *linkSet) dialLink(ctx context.Context, request dialRequest) {
+	realm := request.uplink.Realm
+	attempt, err := link.Dial(ctx, l.shipper.config.Links, request.address, transport.Identity{Realm: realm, Node: request.node})
+	if err != nil {
+		warnedAt, warned := l.warnedAt.Load(realm)
+		if ctx.Err() == nil && l.shipper.view.Load().NeedsLink(realm) && (!warned || time.Since(warnedAt.(time.Time)) > dialWarningInterval) {
+			l.warnedAt.Store(realm, time.Now())
+			slog.Warn("cannot open the uplink; retrying", "remote_realm", realm, "address", request.address, "error", err)
+		}
+		return
+	}
+	if adopted := l.adoptAttempt(attempt, request); adopted != nil {
+		l.warnedAt.Delete(realm)
+		l.runLink(ctx, adopted)
+	} else {
+		attempt.Close()
+	}
+}
+
+// adoptAttempt adds attempt as a link if one is still needed, and otherwise returns nil.
+func (l *linkSet) adoptAttempt(attempt *link.Attempt, request dialRequest) *link.Link {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	realm, view := request.uplink.Realm, l.shipper.view.Load()
+	needed := view.NeedsLink(realm) || request.replaced != nil && !request.replaced.IsRetired()
+	// The view does not yet show a link that was adopted since the last step.
+	if !needed || slices.ContainsFunc(l.links, func(carried *link.Link) bool {
+		return carried.ID.Realm == realm && carried.ID.Dialed && carried != request.replaced && !carried.IsRetired() && !carried.IsSuspect()
+	}) {
+		return nil
+	}
+	adopted := attempt.Establish(request.uplink, view.NextSerial(realm, l.shipper.readRealmClock()))
+	l.addLocked(adopted)
+	return adopted
+}
+
+func (l *linkSet) addLocked(added *link.Link) {
+	if l.links = append(slices.Clip(l.links), added); l.stopped {
+		added.Retire()
+	}
+	l.shipper.requestStep()
+}
+
+func (l *linkSet) runLink(ctx context.Context, carried *link.Link) {
+	logger := slog.With("remote_realm", carried.Remote.Realm, "remote_node", carried.Remote.Node)
+	logger.Info("link opened")
+	err := carried.Run(ctx, &linkHandler{Shipper: l.shipper, ctx: ctx})
+	logger.Info("link closed", "cause", err)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.links = slices.DeleteFunc(slices.Clone(l.links), func(other *link.Link) bool { return other == carried })
+}
+
+func (l *linkSet) retireLinks(view *plan.View) {
+	for _, reported := range view.Local.Links {
+		if !view.ShouldClose(reported.LinkID) {
+			continue
+		}
+		if carried := l.findLink(reported.LinkID); carried != nil {
+			carried.Retire()
+		}
+	}
+}
+
+func (l *linkSet) requestMove(move plan.Move) {
+	if carried := l.findLink(move.Link); carried != nil {
+		l.shipper.tasks.Go(func() { _ = carried.RequestMove(move.Node) })
+	}
+}
+
+// shutDown retires the accepted links, which the transport would keep running.
+func (l *linkSet) shutDown() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.stopped = true
+	for _, carried := range l.links {
+		carried.Retire()
+	}
+}
+
+// buildReports describes the links, with only the offers that this realm accepts.
+func (l *linkSet) buildReports(hasQuorum bool) (reports []plan.LinkReport) {
+	for _, carried := range l.list() {
+		if carried.IsRetired() {
+			continue
+		}
+		report := plan.LinkReport{LinkID: carried.ID, Degraded: !hasQuorum, Suspect: carried.IsSuspect()}
+		if advertisement := carried.Advertisement(); advertisement != nil {
+			report.Open, report.Degraded = true, !hasQuorum || !advertisement.HasQuorum
+			for _, offer := range advertisement.Offers {
+				if l.shipper.policy.MayShip(carried.ID.Realm, offer.Origin) && l.shipper.readOrigin(offer.Origin).Fork == "" {
+					report.Offers = append(report.Offers, offer)
+				}
+			}
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}

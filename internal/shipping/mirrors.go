@@ -1,0 +1,104 @@
+package shipping
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+)
+
+const (
+	// syncConcurrency lets the file system commit the syncs of a round together.
+	syncConcurrency = 8
+	// A round lasts at least minSyncRound, and syncRoundPerMirror for each mirror in
+	// it. That leaves the disk to the WAL however many origins are live.
+	minSyncRound       = 15 * time.Millisecond
+	syncRoundPerMirror = time.Millisecond
+)
+
+// mirrorSet has the mirrors of a node. Mirrors are never removed.
+type mirrorSet struct {
+	shipper  *Shipper
+	syncDue  chan struct{}
+	mutex    sync.Mutex
+	byOrigin map[string]*mirror
+	// sorted is replaced, never modified.
+	sorted []*mirror
+}
+
+func newMirrorSet(shipper *Shipper) *mirrorSet {
+	return &mirrorSet{shipper: shipper, syncDue: make(chan struct{}, 1), byOrigin: map[string]*mirror{}}
+}
+
+// addOrigin starts mirroring origin, unless it is mirrored already.
+func (s *mirrorSet) addOrigin(origin string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byOrigin[origin] != nil || origin == s.shipper.config.Realm || api.ValidateRealm(origin) != nil {
+		return
+	}
+	s.shipper.store.DeclareOrigin(origin)
+	s.byOrigin[origin] = &mirror{shipper: s.shipper, origin: origin, interrupt: func() {}}
+	s.sorted = append(slices.Clip(s.sorted), s.byOrigin[origin])
+	slices.SortFunc(s.sorted, func(a, b *mirror) int { return strings.Compare(a.origin, b.origin) })
+}
+
+func (s *mirrorSet) findMirror(origin string) *mirror {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.byOrigin[origin]
+}
+
+// list returns the mirrors sorted by origin.
+func (s *mirrorSet) list() []*mirror {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sorted
+}
+
+func (s *mirrorSet) startWriters(ctx context.Context) {
+	for _, mirror := range s.list() {
+		mirror.started.Do(func() { s.shipper.tasks.Go(func() { (&mirrorWriter{mirror: mirror}).run(ctx) }) })
+	}
+}
+
+func (s *mirrorSet) buildReports() []plan.MirrorReport {
+	mirrors := s.list()
+	reports := make([]plan.MirrorReport, len(mirrors))
+	for index, mirror := range mirrors {
+		reports[index] = mirror.buildReport()
+	}
+	return reports
+}
+
+// runSyncs syncs, in rounds, all mirrors that have grown. A failed sync is never retried.
+func (s *mirrorSet) runSyncs(ctx context.Context) error {
+	for {
+		select {
+		case <-s.syncDue:
+		case <-ctx.Done():
+			return nil
+		}
+		var round errgroup.Group
+		round.SetLimit(syncConcurrency)
+		start, duration := time.Now(), time.Duration(0)
+		for _, mirror := range s.list() {
+			if mirror.needsSync() {
+				round.Go(mirror.syncLog)
+				duration += syncRoundPerMirror
+			}
+		}
+		if err := round.Wait(); err != nil && ctx.Err() == nil {
+			return err
+		}
+		s.shipper.requestStep()
+		_ = notify.Sleep(ctx, max(minSyncRound, duration)-time.Since(start))
+	}
+}

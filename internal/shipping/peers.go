@@ -1,0 +1,177 @@
+package shipping
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/shipping/mux"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+const (
+	peerChannel    transport.Channel = "shipping.peer"
+	maxGossipBytes                   = 16 << 20
+	minRedialDelay                   = 25 * time.Millisecond
+	maxRedialDelay                   = 400 * time.Millisecond
+)
+
+const (
+	kindGossip mux.Kind = iota + 1
+	kindForward
+)
+
+// peerSet connects a node to each of its peers. A node receives a peer's reports
+// on the connection that it also uses to forward appends through that peer, so a
+// report in the view implies a working route.
+type peerSet struct {
+	shipper *Shipper
+	mutex   sync.Mutex
+	peers   map[string]*peer
+
+	gossip        atomic.Pointer[[]byte]
+	gossipChanged notify.Broadcaster
+}
+
+type peer struct {
+	member api.Member
+	cancel context.CancelFunc
+	// session is set before report, which is nil while the peer is unreachable.
+	session atomic.Pointer[mux.Session]
+	report  atomic.Pointer[plan.Report]
+}
+
+func newPeerSet(shipper *Shipper) *peerSet {
+	return &peerSet{shipper: shipper, peers: map[string]*peer{}}
+}
+
+// setMembers connects to new members and disconnects from removed ones.
+func (p *peerSet) setMembers(ctx context.Context, members []api.Member) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for name, known := range p.peers {
+		if !slices.ContainsFunc(members, func(member api.Member) bool {
+			return member.Name == name && member.PeerAddress == known.member.PeerAddress
+		}) {
+			known.cancel()
+			delete(p.peers, name)
+		}
+	}
+	for _, member := range members {
+		if member.Name != p.shipper.config.Node && p.peers[member.Name] == nil {
+			peerCtx, cancel := context.WithCancel(ctx)
+			added := &peer{member: member, cancel: cancel}
+			p.peers[member.Name] = added
+			p.shipper.tasks.Go(func() { p.followPeer(peerCtx, added) })
+		}
+	}
+}
+
+func (p *peerSet) findPeer(name string) *peer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peers[name]
+}
+
+func (p *peerSet) listReports() (reports []*plan.Report) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, known := range p.peers {
+		if report := known.report.Load(); report != nil {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+func (p *peerSet) dialPeer(ctx context.Context, name string, channel transport.Channel) (*transport.Conn, error) {
+	known := p.findPeer(name)
+	if known == nil {
+		return nil, fmt.Errorf("node %q is not a member", name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, plan.ReportTimeout)
+	defer cancel()
+	return p.shipper.config.Peers.Dial(ctx, known.member.PeerAddress, transport.Identity{Realm: p.shipper.config.Realm, Node: name}, channel)
+}
+
+func (p *peerSet) followPeer(ctx context.Context, followed *peer) {
+	for delay := time.Duration(0); notify.Sleep(ctx, delay) == nil; delay = min(max(2*delay, minRedialDelay), maxRedialDelay) {
+		err := p.receiveGossip(ctx, followed)
+		if followed.report.Swap(nil) != nil {
+			slog.Debug("reports of a peer ended", "peer", followed.member.Name, "error", err)
+			p.shipper.requestStep()
+			delay = 0
+		}
+	}
+}
+
+func (p *peerSet) receiveGossip(ctx context.Context, followed *peer) error {
+	conn, err := p.dialPeer(ctx, followed.member.Name, peerChannel)
+	if err != nil {
+		return err
+	}
+	session := mux.NewSession(conn, mux.Options{Dialed: true})
+	defer session.Close()
+	defer context.AfterFunc(ctx, session.Close)()
+	timeout := time.AfterFunc(plan.ReportTimeout, session.Close)
+	defer timeout.Stop()
+	followed.session.Store(session)
+	stream, err := session.Open(kindGossip)
+	if err != nil {
+		return err
+	}
+	for {
+		message, err := stream.ReadMessage(maxGossipBytes)
+		if err != nil {
+			return err
+		}
+		gossip, err := plan.DecodeGossip(message)
+		if err != nil {
+			return err
+		}
+		timeout.Reset(plan.ReportTimeout)
+		gossip.Node = conn.Remote.Node
+		for index := range gossip.Mirrors {
+			p.shipper.mirrors.addOrigin(gossip.Mirrors[index].Origin)
+		}
+		p.shipper.status.mergeContacts(p.shipper.readRealmClock(), gossip.OriginContacts, gossip.LinkContacts)
+		followed.report.Store(&gossip.Report)
+		p.shipper.requestStep()
+	}
+}
+
+// publishGossip replaces the message for the peers. A slow peer skips to the latest.
+func (p *peerSet) publishGossip(message []byte) {
+	p.gossip.Store(&message)
+	p.gossipChanged.Broadcast()
+}
+
+func (p *peerSet) servePeer(ctx context.Context, conn *transport.Conn) {
+	_ = mux.NewSession(conn, mux.Options{}).Serve(ctx, map[mux.Kind]mux.Handler{
+		kindGossip:  p.sendGossip,
+		kindForward: p.shipper.forwarder.servePeer,
+	})
+}
+
+func (p *peerSet) sendGossip(ctx context.Context, stream *mux.Stream) {
+	_ = p.gossipChanged.WaitUntil(ctx, func() (failed bool) {
+		message := p.gossip.Load()
+		return message != nil && stream.WriteMessage(*message) != nil
+	})
+}
+
+// forwardThrough asks the peer name to send request over one of its links, with the errors of mux.Session.Call.
+func (p *peerSet) forwardThrough(ctx context.Context, name string, request []byte) ([]byte, error) {
+	known := p.findPeer(name)
+	if known == nil || known.report.Load() == nil {
+		return nil, fmt.Errorf("%w: node %q is unreachable", mux.ErrNotSent, name)
+	}
+	return known.session.Load().Call(ctx, kindForward, request, maxForwardMessageBytes)
+}

@@ -1,0 +1,106 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNodesDialOnlyForABetterLink(t *testing.T) {
+	reports := makeReports(0, 0, 0)
+	reports[2].HasQuorum, reports[2].Eligible = false, false
+	listNeeds := func() (needs []bool) {
+		for index := range reports {
+			needs = append(needs, makeView(reports, index).NeedsLink("hq"))
+		}
+		return needs
+	}
+	require.Equal(t, []bool{true, true, true}, listNeeds())
+	link := addLink(reports[0], LinkID{Realm: "hq", Dialed: true, Serial: 1})
+	require.Equal(t, []bool{false, false, false}, listNeeds())
+	link.Suspect = true
+	require.Equal(t, []bool{true, true, false}, listNeeds())
+	link.Suspect, reports[0].Eligible = false, false
+	require.Equal(t, []bool{false, true, false}, listNeeds())
+}
+
+func TestOldLinkClosesOnceItsReplacementIsOpen(t *testing.T) {
+	reports, old := makeReports(0, 0), LinkID{Realm: "hq", Dialed: true, Serial: 1 << 62}
+	addLink(reports[0], old)
+	replacement := addLink(reports[1], LinkID{Realm: "hq", Dialed: true, Serial: makeView(reports, 1).NextSerial("hq", startTime)})
+	replacement.Open = false
+	require.False(t, makeView(reports, 0).ShouldClose(old))
+	replacement.Open = true
+	require.True(t, makeView(reports, 0).ShouldClose(old))
+	require.False(t, makeView(reports, 1).ShouldClose(replacement.LinkID))
+}
+
+func TestDialerRotatesAddressesAndBacksOffAlsoWhenLinksFailAtOnce(t *testing.T) {
+	dialer, counts := NewDialer([]string{"x", "y", "z"}, rand.New(rand.NewPCG(1, 2))), map[string]int{}
+	for now := startTime; now.Before(startTime.Add(time.Minute)); {
+		address, next := dialer.Step(now, true)
+		counts[address]++
+		require.LessOrEqual(t, next.Sub(now), maxDialDelay)
+		dialer.Step(now, false)
+		now = next
+	}
+	for _, address := range []string{"x", "y", "z"} {
+		require.InDelta(t, 17, counts[address], 4)
+	}
+}
+
+func TestBalancerSpreadsLinksWithTheFewestMoves(t *testing.T) {
+	reports, balancers, moves := makeReports(0, 0, 0, 0, 0), make([]Balancer, 5), 0
+	reports[4].Eligible = false
+	for serial := range uint64(40) {
+		addLink(reports[2], LinkID{Realm: "site", Serial: serial + 1})
+	}
+	for step := range 1000 {
+		index := step % len(reports)
+		view := makeView(reports, index)
+		if move, found := balancers[index].Step(startTime, view); found {
+			_, repeated := balancers[index].Step(startTime, view)
+			require.False(t, repeated, "one move at a time")
+			moves++
+			reports[index].Links = slices.DeleteFunc(reports[index].Links, func(link LinkReport) bool { return link.LinkID == move.Link })
+			addLink(view.FindReport(move.Node), move.Link)
+		}
+	}
+	require.Equal(t, 30, moves)
+	for _, report := range reports[:4] {
+		require.Len(t, report.Links, 10)
+	}
+}
+
+func TestEligibilityOutlastsAnElectionButNotIsolationOrAStalledApply(t *testing.T) {
+	var health Health
+	reports := makeReports(0, 0, 0)
+	isEligibleAt := func(seconds time.Duration, hasLeader bool) bool {
+		health.Update(startTime.Add(seconds*time.Second), NodeState{Confirmed: true, HasLeader: hasLeader, Writable: true}, reports[0], reports[1:])
+		return reports[0].Eligible
+	}
+	require.True(t, isEligibleAt(0, true))
+	require.True(t, isEligibleAt(10, false))
+	require.True(t, isEligibleAt(11, false))
+	require.False(t, isEligibleAt(13, false))
+	reports[1].AppliedIndex, reports[2].AppliedIndex = 7, 7
+	require.True(t, isEligibleAt(14, true))
+	require.False(t, isEligibleAt(20, true))
+	reports[0].AppliedIndex = 7
+	require.True(t, isEligibleAt(21, true))
+}
+
+func TestRebuildingNodeTakesLinksOnlyIfNoPeerIsWhole(t *testing.T) {
+	var health Health
+	reports := makeReports(0, 5)
+	state := NodeState{Confirmed: true, HasLeader: true, Writable: true, Origins: []Origin{{Realm: "site", Watermark: makeMark(0, 5)}}}
+	for _, peerIsWhole := range []bool{true, false} {
+		reports[1].Whole = peerIsWhole
+		health.Update(startTime, state, reports[0], reports[1:])
+		require.False(t, reports[0].Whole)
+		require.Equal(t, !peerIsWhole, makeView(reports, 0).AcceptsLinks())
+	}
+}

@@ -1,0 +1,96 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const pingBytes = 12
+
+// linkModel connects the dialing end, index 0, to the accepting end without delay.
+type linkModel struct {
+	ends    [2]*Liveness
+	traffic [2][ConnectionCount]Traffic
+	// dropped says whether what each end sends is lost.
+	dropped           [2]bool
+	elapsed           time.Duration
+	pingCount         int
+	suspectAt, failAt [2]time.Duration
+}
+
+func newLinkModel() *linkModel {
+	return &linkModel{ends: [2]*Liveness{NewLiveness(startTime, true, 0), NewLiveness(startTime, false, 0)}}
+}
+
+func (m *linkModel) sendBytes(end, connection int, count uint64) (delivered bool) {
+	m.traffic[end][connection].Sent += count
+	if delivered = !m.dropped[end] && m.failAt[end] == 0; delivered {
+		m.traffic[1-end][connection].Received += count
+	}
+	return delivered
+}
+
+func (m *linkModel) advanceTime(duration time.Duration) {
+	for range duration / LivenessInterval {
+		m.elapsed += LivenessInterval
+		for end, liveness := range m.ends {
+			verdict := liveness.Step(startTime.Add(m.elapsed), m.traffic[end])
+			if verdict.Suspect && m.suspectAt[end] == 0 {
+				m.suspectAt[end] = m.elapsed
+			}
+			if verdict.Failed && m.failAt[end] == 0 {
+				m.failAt[end] = m.elapsed
+			}
+			for connection, ping := range verdict.Ping {
+				if ping && m.sendBytes(end, connection, pingBytes) {
+					m.pingCount++
+					m.sendBytes(1-end, connection, pingBytes)
+				}
+			}
+		}
+	}
+}
+
+func TestIdleLinkStaysUpOnUnderTenMegabytesADay(t *testing.T) {
+	const packetHeaderBytes, tlsRecordBytes = 52, 22
+	model := newLinkModel()
+	model.advanceTime(24 * time.Hour)
+	require.Zero(t, model.failAt)
+	require.Zero(t, model.suspectAt)
+	// A ping, its answer and the acknowledgement of the answer.
+	byteCount := model.pingCount * (3*packetHeaderBytes + 2*(tlsRecordBytes+pingBytes))
+	t.Logf("%d pings, %d bytes", model.pingCount, byteCount)
+	require.Less(t, byteCount, 10_000_000)
+}
+
+func TestSilentFailureInAnyDirectionIsKnownAtBothEndsWithinFifteenSeconds(t *testing.T) {
+	for _, dropped := range [][2]bool{{true, true}, {true, false}, {false, true}} {
+		for start := time.Duration(0); start < 20*time.Second; start += LivenessInterval {
+			model := newLinkModel()
+			model.advanceTime(start)
+			model.dropped = dropped
+			model.advanceTime(15 * time.Second)
+			require.NotContains(t, model.failAt, time.Duration(0), "dropped %v at %v", dropped, start)
+			require.Greater(t, model.suspectAt[0], start)
+			if dropped[1] {
+				require.LessOrEqual(t, model.suspectAt[0]-start, 4500*time.Millisecond, "an end that hears nothing must redial sooner")
+			}
+		}
+	}
+}
+
+func TestSlowUploadThatDelaysEveryPingIsNotSuspected(t *testing.T) {
+	model := newLinkModel()
+	model.dropped[0] = true
+	for range 400 {
+		for connection := range ConnectionCount {
+			model.traffic[0][connection].Sent += 1000
+			model.traffic[1][connection].Received += 1000
+		}
+		model.advanceTime(LivenessInterval)
+	}
+	require.Zero(t, model.suspectAt)
+	require.Zero(t, model.failAt)
+}

@@ -1,0 +1,151 @@
+package shipping
+
+import (
+	"sync"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/shipping/link"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+)
+
+// statusTable has the figures behind Mirrors and Links that the store does not keep.
+type statusTable struct {
+	mutex sync.Mutex
+	// origins has contacts over any route, and links those over a link of this realm.
+	origins, links plan.Contacts
+	meters         map[string]realmMeters
+}
+
+type realmMeters struct{ mirrored, confirmed, backlog plan.RateMeter }
+
+func newStatusTable() *statusTable {
+	return &statusTable{origins: plan.Contacts{}, links: plan.Contacts{}, meters: map[string]realmMeters{}}
+}
+
+func (t *statusTable) mergeContacts(now time.Time, origins, links []plan.Contact) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, contact := range origins {
+		t.origins.Merge(now, contact)
+	}
+	for _, contact := range links {
+		t.links.Merge(now, contact)
+	}
+}
+
+func (t *statusTable) listContacts() (origins, links []plan.Contact) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.origins.List(), t.links.List()
+}
+
+func (t *statusTable) findOriginContact(realm string) (plan.Contact, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	contact, found := t.origins[realm]
+	return contact, found
+}
+
+// recordContact notes what the other end of carried last advertised.
+func (s *Shipper) recordContact(carried *link.Link) {
+	advertisement := carried.Advertisement()
+	if advertisement == nil {
+		return
+	}
+	now, remote := s.readRealmClock(), carried.ID.Realm
+	origins := []plan.Contact{{Realm: remote, Time: now.Add(-carried.Silence())}}
+	for _, offer := range advertisement.Offers {
+		if offer.Origin == remote {
+			origins[0].End = offer.End
+		}
+	}
+	for _, relayed := range advertisement.Contacts {
+		if relayed.Realm != remote && s.policy.MayShip(remote, relayed.Realm) {
+			// The time is on the relay's clock, which may be ahead.
+			relayed.Time = now.Add(min(0, relayed.Time.Sub(now)))
+			origins = append(origins, relayed)
+		}
+	}
+	s.status.mergeContacts(now, origins, []plan.Contact{{Realm: remote, Time: origins[0].Time, Confirmed: advertisement.Confirmed}})
+}
+
+func (s *Shipper) sampleStatus(now time.Time) {
+	for _, carried := range s.links.list() {
+		s.recordContact(carried)
+	}
+	end := s.store.OwnLog().End()
+	for _, mirror := range s.view.Load().Local.Mirrors {
+		s.status.mutex.Lock()
+		meters := s.status.meters[mirror.Origin]
+		// A figure that is not yet known must not count as 0.
+		if mirror.Verified > 0 {
+			meters.mirrored.Record(now, float64(mirror.Verified))
+		}
+		if contact, found := s.status.links[mirror.Origin]; found {
+			meters.confirmed.Record(now, float64(contact.Confirmed))
+			meters.backlog.Record(now, float64(end)-float64(contact.Confirmed))
+		}
+		s.status.meters[mirror.Origin] = meters
+		s.status.mutex.Unlock()
+	}
+}
+
+// Mirrors returns the status of every mirror, sorted by realm.
+func (s *Shipper) Mirrors() []api.MirrorStatus {
+	mirrors := s.mirrors.list()
+	statuses := make([]api.MirrorStatus, len(mirrors))
+	for index, mirror := range mirrors {
+		statuses[index], _ = s.Mirror(mirror.origin)
+	}
+	return statuses
+}
+
+// Mirror returns the status of the mirror of realm, and false if there is none.
+func (s *Shipper) Mirror(realm string) (api.MirrorStatus, bool) {
+	origin, found := s.store.Origin(realm)
+	if !found && s.mirrors.findMirror(realm) == nil {
+		return api.MirrorStatus{}, false
+	}
+	status := api.MirrorStatus{Realm: realm, Position: s.store.ReadablePosition(realm), Fork: origin.Fork}
+	s.status.mutex.Lock()
+	defer s.status.mutex.Unlock()
+	contact, found := s.status.origins[realm]
+	if found {
+		status.LastContact = &contact.Time
+	}
+	meters := s.status.meters[realm]
+	status.SourcePosition = max(contact.End, origin.Watermark.Position, status.Position)
+	status.EventsPerSecond = max(0, meters.mirrored.Rate())
+	return status, true
+}
+
+// Links returns the status of each uplink and of each realm that dials this one, sorted by realm.
+func (s *Shipper) Links() []api.LinkStatus {
+	view, mirrors, end := s.view.Load(), s.mirrors.list(), s.store.OwnLog().End()
+	statuses := make([]api.LinkStatus, 0, len(mirrors))
+	s.status.mutex.Lock()
+	defer s.status.mutex.Unlock()
+	for _, mirror := range mirrors {
+		realm := mirror.origin
+		contact, found := s.status.links[realm]
+		if !found && s.policy.FindUplink(realm) == nil && (!s.config.AcceptsLinks || s.policy.IsRelayed(realm)) {
+			continue
+		}
+		meters := s.status.meters[realm]
+		status := api.LinkStatus{
+			Realm: realm, Connected: found && view.IsConnected(realm), ConfirmedPosition: contact.Confirmed,
+			Backlog: uint64(end - min(end, contact.Confirmed)), EventsPerSecond: max(0, meters.confirmed.Rate()),
+		}
+		if found {
+			status.LastContact = &contact.Time
+		}
+		if drainRate := -meters.backlog.Rate(); status.Backlog == 0 {
+			status.DrainSeconds = new(0.0)
+		} else if status.Connected && drainRate > 0 {
+			status.DrainSeconds = new(float64(status.Backlog) / drainRate)
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
