@@ -102,7 +102,7 @@ func (s *Spec) ExpandInputs(realm string, values map[string]string) ([]string, e
 			inputs = append(inputs, names.At(index))
 		}
 		if len(inputs) > api.MaxRunInputs {
-			return nil, fmt.Errorf("the job has more than %d inputs", api.MaxRunInputs)
+			return nil, api.Errorf(api.CodeInvalidArgument, "the job has more than %d inputs", api.MaxRunInputs)
 		}
 	}
 	return inputs, nil
@@ -111,7 +111,7 @@ func (s *Spec) ExpandInputs(realm string, values map[string]string) ([]string, e
 func parseInput(template, realm string, values map[string]string) (partition.Range, error) {
 	text, err := partition.Substitute(template, values)
 	if err != nil {
-		return partition.Range{}, err
+		return partition.Range{}, api.AsError(err, api.CodeInvalidArgument)
 	}
 	text, isRemote := strings.CutPrefix(text, "@")
 	if !isRemote {

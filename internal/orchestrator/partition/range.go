@@ -11,7 +11,11 @@ import (
 	"github.com/kolvana/realmlog/api"
 )
 
-const maxRangeBytes = 4096
+const (
+	maxRangeBytes = 4096
+	// maxListCombinations bounds the product of the lengths of a range's lists, because each combination is validated.
+	maxListCombinations = 10_000
+)
 
 var braceSyntax = regexp.MustCompile(`\{[^{}]*\}`)
 
@@ -36,6 +40,7 @@ func ParseRange(text string, maxCount int) (Range, error) {
 		return Range{}, api.Errorf(api.CodeInvalidArgument, "partition range has %d bytes; the limit is %d", len(text), maxRangeBytes)
 	}
 	result := Range{literals: []string{text}, count: 1}
+	listCombinations := 1
 	for _, braces := range braceSyntax.FindAllString(text, -1) {
 		parsed, err := parseSequence(braces[1 : len(braces)-1])
 		if err != nil {
@@ -43,6 +48,11 @@ func ParseRange(text string, maxCount int) (Range, error) {
 		}
 		if parsed.count > maxCount/result.count {
 			return Range{}, api.Errorf(api.CodeInvalidArgument, "partition range %.255q names more than %d partitions", text, maxCount)
+		}
+		if parsed.isList {
+			if listCombinations *= parsed.count; listCombinations > maxListCombinations {
+				return Range{}, api.Errorf(api.CodeInvalidArgument, "the lists of partition range %.255q have more than %d combinations", text, maxListCombinations)
+			}
 		}
 		last := len(result.literals) - 1
 		before, after, _ := strings.Cut(result.literals[last], braces)
@@ -54,6 +64,15 @@ func ParseRange(text string, maxCount int) (Range, error) {
 		return Range{}, err
 	}
 	return result, nil
+}
+
+// ParseRealmRange is ParseRange for a range within one realm, which Realm(text) then returns.
+func ParseRealmRange(text string, maxCount int) (Range, error) {
+	names, err := ParseRange(text, maxCount)
+	if err == nil && strings.Contains(Realm(text), "{") {
+		err = api.Errorf(api.CodeInvalidArgument, "partition range %.255q must start with one realm; make one request per realm", text)
+	}
+	return names, err
 }
 
 // validateNames validates the names that start with prefix. The values of an

@@ -1,0 +1,237 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+var errUnexpected = errors.New("the event type is not valid at this point of the stream")
+
+// Apply folds the next event under StreamPrefix into the state. After
+// codec.ErrNewerFormat the state is unchanged and the fold cannot continue. Any
+// other error describes a malformed event, which has been skipped.
+func (s *State) Apply(event api.Event) error {
+	if err := checkFormat(event); err != nil {
+		return err
+	}
+	s.Position = event.Position
+	// The stream name may share memory with a whole block of the store's cache.
+	event.Stream = strings.Clone(event.Stream)
+	kind, name := SplitStream(event.Stream)
+	switch kind {
+	case KindRun:
+		return s.applyRunEvent(name, event)
+	case KindWant:
+		return s.applyWantEvent(name, event)
+	case KindPartition:
+		s.notify(KindPartition, s.Realm+"/"+name)
+		return nil
+	case KindJob:
+		return s.applyJobEvent(name, event)
+	case KindSchedule:
+		return applyData(event, TypeScheduleFired, func(fired ScheduleFired) { s.LastTicks[name] = fired.Tick })
+	case KindWorker:
+		return s.applyWorkerEvent(name, event)
+	case KindTaint:
+		return s.applyTaintEvent(name, event)
+	case KindBackfill:
+		return s.applyBackfillEvent(name, event)
+	case KindScheduler:
+		return s.applySchedulerEvent(event)
+	case KindOutput, KindLog, KindConsumer, KindQueue, KindOutbox:
+		return nil
+	}
+	return errUnexpected
+}
+
+// applyData calls apply with the data of event, which must have expectedType.
+func applyData[T any](event api.Event, expectedType string, apply func(T)) error {
+	if event.Type != expectedType {
+		return errUnexpected
+	}
+	data, err := Decode[T](event)
+	if err == nil {
+		apply(data)
+	}
+	return err
+}
+
+// DecodeFirst decodes the event that starts the stream of a want, run, taint or backfill.
+func DecodeFirst[T any](event api.Event, expectedType string) (header Header, data T, err error) {
+	if event.Type != expectedType || event.Version != 0 || event.Seal {
+		return header, data, errUnexpected
+	}
+	_, id := SplitStream(event.Stream)
+	data, err = Decode[T](event)
+	return Header{ID: id, Position: event.Position, CreatedAt: event.Time}, data, err
+}
+
+func (s *State) applySchedulerEvent(event api.Event) error {
+	switch event.Stream {
+	case EpochStream(s.Realm):
+		s.Epoch = event.Version
+	case ClockStream(s.Realm):
+		return applyData(event, TypeLeaseClockAdvanced, s.advanceLeaseClock)
+	case InboxStream(s.Realm):
+		return applyData(event, TypeStreamImported, func(imported StreamImported) { s.Imports[imported.Stream] = imported })
+	}
+	return nil
+}
+
+// DecodeJob returns the valid definition in a JobDefined or JobImported event.
+func DecodeJob(event api.Event) (*Job, error) {
+	job := &Job{}
+	_, job.Key = SplitStream(event.Stream)
+	expectedKey, err := "", errUnexpected
+	switch event.Type {
+	case TypeJobDefined:
+		job.Info = api.JobInfo{Realm: partition.Realm(event.Stream), Version: event.Version, UpdatedAt: event.Time}
+		job.Info.Job, err = Decode[api.Job](event)
+		expectedKey = job.Info.Name
+	case TypeJobImported:
+		job.Info, err = Decode[api.JobInfo](event)
+		expectedKey = ImportedID(job.Info.Realm, job.Info.Name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if job.Key != expectedKey {
+		return nil, fmt.Errorf("job %q does not belong in stream %q", job.Info.Name, event.Stream)
+	}
+	if job.Spec, err = jobspec.Compile(job.Info.Job); err != nil {
+		return nil, err
+	}
+	return job, nil
+}
+
+func (s *State) applyJobEvent(key string, event api.Event) error {
+	switch event.Type {
+	case TypeCatalogPublished:
+		return nil
+	case TypeJobDeleted:
+		delete(s.Jobs, key)
+	default:
+		job, err := DecodeJob(event)
+		if err != nil {
+			return err
+		}
+		s.Jobs[key] = job
+	}
+	previous := s.activeJobs
+	s.indexJobs()
+	for _, job := range s.activeJobs {
+		// A schedule has no ticks before it takes effect.
+		if job.Spec.Ticks != nil && !slices.ContainsFunc(previous, job.hasSameTicks) && event.Time.After(s.LastTicks[job.Key]) {
+			s.LastTicks[job.Key] = event.Time
+		}
+	}
+	s.notify(KindJob, key)
+	return nil
+}
+
+func (j *Job) hasSameTicks(other *Job) bool {
+	first, second := j.Info.Schedule, other.Info.Schedule
+	return j.Key == other.Key && second != nil && first.Cron == second.Cron && first.TimeZone == second.TimeZone
+}
+
+func (s *State) applyWorkerEvent(name string, event api.Event) error {
+	worker := s.Workers[name]
+	if worker == nil {
+		worker = &Worker{Name: name}
+	}
+	s.notify(KindWorker, name)
+	setProcessState := func(state api.WorkerState) error {
+		return applyData(event, event.Type, func(process WorkerProcess) {
+			if process == worker.WorkerProcess {
+				worker.State = state
+			}
+		})
+	}
+	switch event.Type {
+	case TypeWorkerRegistered:
+		return applyData(event, event.Type, func(registered WorkerRegistered) {
+			worker.WorkerRegistered, worker.RegisteredAt, worker.State = registered, event.Time, api.WorkerReady
+			s.Workers[name] = worker
+		})
+	case TypeWorkerLost:
+		return setProcessState(api.WorkerLost)
+	case TypeWorkerStopped:
+		return setProcessState(api.WorkerStopped)
+	case TypeWorkerDrained, TypeWorkerResumed:
+		worker.Draining = event.Type == TypeWorkerDrained
+		return nil
+	}
+	return errUnexpected
+}
+
+// ParseRoots returns the partitions that the taint names directly.
+func (t TaintCreated) ParseRoots() (partition.Range, error) {
+	if t.Partition == "" && len(t.Instances) > 0 {
+		return partition.Range{}, nil
+	}
+	return partition.ParseRealmRange(t.Partition, api.MaxTaintPartitions)
+}
+
+func (s *State) applyTaintEvent(id string, event api.Event) error {
+	taint := s.Taints[id]
+	switch {
+	case taint == nil:
+		header, created, err := DecodeFirst[TaintCreated](event, TypeTaintCreated)
+		if err == nil {
+			_, err = created.ParseRoots()
+		}
+		if err == nil && (created.Partition == "" || partition.Realm(created.Partition) == s.Realm) {
+			s.Taints[id] = &Taint{Header: header, TaintCreated: created, Frontier: created.Instances}
+		}
+		return err
+	case event.Seal:
+		delete(s.Taints, id)
+		return nil
+	}
+	return applyData(event, TypeTaintAdvanced, func(step TaintAdvanced) {
+		visitedCount := min(max(step.VisitedCount, 0), len(taint.Frontier))
+		taint.Frontier = slices.Concat(taint.Frontier[visitedCount:], step.Instances)
+		taint.NextIndex, taint.NextConsumer = max(step.NextIndex, taint.NextIndex), max(step.NextConsumer, 0)
+	})
+}
+
+// ParsePartitions returns the range of the backfill.
+func (b BackfillCreated) ParsePartitions() (partition.Range, error) {
+	return partition.ParseRealmRange(b.Partition, api.MaxBackfillPartitions)
+}
+
+func (s *State) applyBackfillEvent(id string, event api.Event) error {
+	backfill := s.Backfills[id]
+	switch {
+	case backfill == nil && event.Type == TypeBackfillCancelRequested:
+		return nil
+	case backfill == nil:
+		header, created, err := DecodeFirst[BackfillCreated](event, TypeBackfillCreated)
+		if err == nil {
+			_, err = created.ParsePartitions()
+		}
+		if err == nil && partition.Realm(created.Partition) == s.Realm {
+			s.Backfills[id] = &Backfill{Header: header, BackfillCreated: created}
+		}
+		return err
+	case event.Seal:
+		delete(s.Backfills, id)
+		for _, want := range SortByCreation(s.Wants) {
+			if want.BackfillID == id && want.Outcome == nil {
+				s.detachWant(want)
+				s.decideWant(want, WantOutcome{State: api.WantCanceled, Message: "the backfill was canceled"})
+			}
+		}
+		return nil
+	}
+	return applyData(event, TypeBackfillAdvanced, func(progress BackfillProgress) {
+		backfill.Recorded = progress
+		backfill.Progress.CreatedCount = max(backfill.Progress.CreatedCount, progress.CreatedCount)
+	})
+}

@@ -1,0 +1,195 @@
+package model
+
+import (
+	"crypto/rand"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// GenerateNonce returns a random identifier of 60 bits.
+func GenerateNonce() string { return strings.ToLower(rand.Text()[:12]) }
+
+// Batch builds one atomic append. Its event IDs derive from its own ID, so a
+// retry is a duplicate, and a racing writer with another ID gets a conflict.
+type Batch struct {
+	realm, id string
+	appends   []api.StreamAppend
+	indexes   map[string]int
+	byteCount int
+}
+
+// NewBatch returns an empty Batch for the streams of realm.
+func NewBatch(realm, id string) *Batch { return &Batch{realm: realm, id: id} }
+
+// Appends returns the argument for api.Store.Append.
+func (b *Batch) Appends() []api.StreamAppend { return b.appends }
+
+// Contains reports whether the batch has an event or a condition for stream.
+func (b *Batch) Contains(stream string) bool {
+	_, found := b.indexes[stream]
+	return found
+}
+
+// Seals reports whether the batch seals stream.
+func (b *Batch) Seals(stream string) bool {
+	index, found := b.indexes[stream]
+	return found && slices.ContainsFunc(b.appends[index].Events, func(event api.NewEvent) bool { return event.Seal })
+}
+
+// IsFull reports whether further work belongs in another batch. The margin to
+// the limits of an append leaves room for the largest single step.
+func (b *Batch) IsFull() bool {
+	return len(b.appends) >= api.MaxAppendEvents/5 || b.byteCount >= api.MaxAppendBytes/4
+}
+
+// Require adds the condition that stream has the expected version. If the batch
+// names a stream more than once, its first expected version applies.
+func (b *Batch) Require(stream string, expected api.Version) {
+	if b.indexes == nil {
+		b.indexes = make(map[string]int)
+	}
+	if !b.Contains(stream) {
+		b.indexes[stream] = len(b.appends)
+		b.appends = append(b.appends, api.StreamAppend{Stream: stream, ExpectedVersion: expected})
+	}
+}
+
+// Add adds an event with the JSON of data, under the condition of Require.
+func (b *Batch) Add(stream string, expected api.Version, eventType string, data any) {
+	b.AddEvent(stream, expected, api.NewEvent{Type: eventType, Data: Encode(data)})
+}
+
+// AddFinal is Add for an event that seals its stream.
+func (b *Batch) AddFinal(stream string, expected api.Version, eventType string, data any) {
+	b.AddEvent(stream, expected, api.NewEvent{Type: eventType, Data: Encode(data), Seal: true})
+}
+
+// AddEvent sets the ID of event and adds it, under the condition of Require.
+func (b *Batch) AddEvent(stream string, expected api.Version, event api.NewEvent) {
+	b.Require(stream, expected)
+	part := &b.appends[b.indexes[stream]]
+	if event.ID = b.id; len(part.Events) > 0 {
+		event.ID += "." + strconv.Itoa(len(part.Events))
+	}
+	part.Events = append(part.Events, event)
+	b.byteCount += len(event.Data)
+}
+
+// SendMessage adds message to the outbox for the realm recipient.
+func (b *Batch) SendMessage(recipient string, message Message) {
+	b.Add(KindOutbox.Stream(b.realm, recipient), api.AnyVersion, TypeMessageSent, message)
+}
+
+// addRequest starts the stream of a want, taint or backfill, and sends message if another realm owns the partitions.
+func (b *Batch) addRequest(kind Kind, eventType, partitions string, created any, message Message) {
+	b.Add(kind.Stream(b.realm, message.ID), api.NoStream, eventType, created)
+	if owner := partition.Realm(partitions); owner != "" && owner != b.realm {
+		b.SendMessage(owner, message)
+	}
+}
+
+// CreateWant adds a new want.
+func (b *Batch) CreateWant(id string, created WantCreated) {
+	b.addRequest(KindWant, TypeWantCreated, created.Partition, created, Message{ID: id, Want: &created})
+}
+
+// CreateTaint adds a new taint.
+func (b *Batch) CreateTaint(id string, created TaintCreated) {
+	b.addRequest(KindTaint, TypeTaintCreated, created.Partition, created, Message{ID: id, Taint: &created})
+}
+
+// CreateBackfill adds a new backfill.
+func (b *Batch) CreateBackfill(id string, created BackfillCreated) {
+	b.addRequest(KindBackfill, TypeBackfillCreated, created.Partition, created, Message{ID: id, Backfill: &created})
+}
+
+// EndWant seals an existing want, and answers the realm that it was imported from.
+func (b *Batch) EndWant(id string, outcome WantOutcome) {
+	b.AddFinal(KindWant.Stream(b.realm, id), api.StreamExists, WantEndTypes[outcome.State], outcome)
+	if origin, originID, isImported := SplitImportedID(id); isImported {
+		b.SendMessage(origin, Message{ID: originID, WantOutcome: &outcome})
+	}
+}
+
+// CancelWant ends a want for a local partition. For another realm's it asks
+// that realm, whose answer ends the want, so both realms record one outcome.
+func (b *Batch) CancelWant(id, wantPartition string, outcome WantOutcome) {
+	outcome.State = api.WantCanceled
+	if owner := partition.Realm(wantPartition); owner != b.realm {
+		b.Add(KindWant.Stream(b.realm, id), api.StreamExists, TypeWantCancelRequested, outcome)
+		b.SendMessage(owner, Message{ID: id, CancelWant: &outcome})
+		return
+	}
+	b.EndWant(id, outcome)
+}
+
+// EndBackfill seals an existing backfill.
+func (b *Batch) EndBackfill(id string, state api.BackfillState, progress BackfillProgress) {
+	b.AddFinal(KindBackfill.Stream(b.realm, id), api.StreamExists, BackfillEndTypes[state], progress)
+}
+
+// ScheduleRun starts a run. The condition on partitionVersion, at which the
+// partition had no live run, is what keeps a partition from having two.
+func (b *Batch) ScheduleRun(id string, run *RunScheduled, partitionVersion api.Version) {
+	b.Add(KindRun.Stream(b.realm, id), api.NoStream, TypeRunScheduled, run)
+	b.Add(PartitionStream(run.Partition), partitionVersion, TypePartitionBuilding, PartitionRecord{RunID: id, Job: run.Job.Name})
+	b.Add(KindQueue.Stream(b.realm, run.Worker), api.AnyVersion, TypeAssignmentCreated, Assignment{RunID: id})
+}
+
+// EndRun adds the terminal event of a run. The seal is what keeps a run from
+// having two. A success is conditional on the version of each local input,
+// which a taint advances.
+func (b *Batch) EndRun(id string, run *RunScheduled, expected api.Version, outcome RunOutcome) {
+	b.AddFinal(KindRun.Stream(b.realm, id), expected, RunEndTypes[outcome.State], outcome)
+	record := PartitionRecord{
+		RunID: id, Job: run.Job.Name, Output: outcome.Output, Message: outcome.Message,
+		DiscoveredInputs: mergeNames(run.DiscoveredInputs, outcome.Missing),
+	}
+	state := api.PartitionMissing
+	if outcome.ConsumesAttempt() {
+		state = api.PartitionFailed
+	}
+	if outcome.State == api.RunSucceeded {
+		state = api.PartitionBuilt
+		record.Inputs = run.ListInputInstances()
+		for _, input := range run.Inputs {
+			b.Add(KindConsumer.Stream(b.realm, input.RunID), api.AnyVersion, TypeInstanceConsumed, api.Instance{Partition: run.Partition, RunID: id})
+			if partition.Realm(input.Partition) == b.realm {
+				b.Require(PartitionStream(input.Partition), input.Version)
+			}
+		}
+	}
+	b.Add(PartitionStream(run.Partition), api.StreamExists, PartitionTypes[state], record)
+}
+
+// RevokeRun is EndRun for a writer other than the run's worker, which it notifies.
+func (b *Batch) RevokeRun(id string, run *RunScheduled, expected api.Version, outcome RunOutcome) {
+	b.EndRun(id, run, expected, outcome)
+	b.Add(KindQueue.Stream(b.realm, run.Worker), api.AnyVersion, TypeAssignmentRevoked, Assignment{RunID: id})
+}
+
+// ListInputInstances returns the instances of Inputs.
+func (r *RunScheduled) ListInputInstances() []api.Instance {
+	var instances []api.Instance
+	for _, input := range r.Inputs {
+		instances = append(instances, input.Instance)
+	}
+	return instances
+}
+
+// mergeNames returns the sorted union of two lists.
+func mergeNames(first, second []string) []string {
+	merged := slices.Concat(first, second)
+	slices.Sort(merged)
+	return slices.Compact(merged)
+}
+
+// AddWorkerEvent adds an event to the stream of a worker, and to its queue so that the worker process sees it.
+func (b *Batch) AddWorkerEvent(worker, eventType string, data any) {
+	b.Add(KindQueue.Stream(b.realm, worker), api.AnyVersion, eventType, data)
+	b.Add(KindWorker.Stream(b.realm, worker), api.AnyVersion, eventType, data)
+}

@@ -1,0 +1,72 @@
+package model
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
+)
+
+const checkpointFormat = 1
+
+// Checkpoint is a State with the identity of its last event, by which a reader
+// tells whether it belongs to the realm's current history.
+type Checkpoint struct {
+	State         *State
+	LastEventID   string
+	LastEventTime time.Time
+}
+
+// EndsWith reports whether event is the last one in the checkpoint.
+func (c Checkpoint) EndsWith(event api.Event) bool {
+	return event.Position == c.State.Position && event.ID == c.LastEventID && event.Time.Equal(c.LastEventTime)
+}
+
+// Encode returns the content of a checkpoint file. Equal states give equal bytes.
+func (c Checkpoint) Encode() []byte { return codec.EncodeEnvelope(checkpointFormat, Encode(c)) }
+
+// DecodeCheckpoint is the inverse of Encode.
+func DecodeCheckpoint(data []byte) (Checkpoint, error) {
+	payload, err := codec.DecodeEnvelope(data, checkpointFormat)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	checkpoint := Checkpoint{State: NewState("")}
+	if err = json.Unmarshal(payload, &checkpoint); err == nil {
+		err = checkpoint.State.rebuildIndexes()
+	}
+	if err != nil {
+		return Checkpoint{}, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
+	}
+	return checkpoint, nil
+}
+
+func hasNull[T any](items map[string]*T) bool {
+	return items == nil || slices.Contains(slices.Collect(maps.Values(items)), nil)
+}
+
+func (s *State) rebuildIndexes() (err error) {
+	if s == nil || s.LastTicks == nil || s.Imports == nil || hasNull(s.Jobs) || hasNull(s.Wants) || hasNull(s.Runs) ||
+		hasNull(s.Targets) || hasNull(s.Workers) || hasNull(s.Taints) || hasNull(s.Backfills) {
+		return errors.New("the state has a null value")
+	}
+	for _, job := range s.Jobs {
+		if job.Spec, err = jobspec.Compile(job.Info.Job); err != nil {
+			return err
+		}
+	}
+	s.indexJobs()
+	for _, want := range SortByCreation(s.Wants) {
+		s.indexWant(want)
+	}
+	for _, run := range s.Runs {
+		s.indexRun(run)
+	}
+	return nil
+}

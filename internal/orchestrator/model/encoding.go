@@ -1,0 +1,58 @@
+package model
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+)
+
+const (
+	// eventFormat is the format of events without metadata. A release that changes
+	// the meaning of an event marks it with the metadata {"build_format": N}.
+	eventFormat = 1
+	// MaxMessageBytes bounds a reason or an error message in an event.
+	MaxMessageBytes = 2000
+)
+
+// Empty is the data of an event type that has no fields.
+type Empty struct{}
+
+// Encode returns the JSON of event data.
+func Encode(data any) []byte {
+	encoded, err := json.Marshal(data)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", data, err))
+	}
+	return encoded
+}
+
+// Decode returns the data of event. Its error is codec.ErrNewerFormat for an
+// event of a later release, which must not be skipped like a malformed one.
+func Decode[T any](event api.Event) (data T, err error) {
+	if err = checkFormat(event); err == nil {
+		err = json.Unmarshal(event.Data, &data)
+	}
+	if err != nil {
+		err = fmt.Errorf("%s event %d of stream %q: %w", event.Type, event.Version, event.Stream, err)
+	}
+	return data, err
+}
+
+func checkFormat(event api.Event) error {
+	var metadata struct {
+		Format int `json:"build_format"`
+	}
+	if len(event.Metadata) > 0 && json.Unmarshal(event.Metadata, &metadata) == nil && metadata.Format > eventFormat {
+		return codec.ErrNewerFormat
+	}
+	return nil
+}
+
+// FormatMessage formats a message and truncates it to MaxMessageBytes.
+func FormatMessage(format string, arguments ...any) string {
+	message := fmt.Sprintf(format, arguments...)
+	return strings.ToValidUTF8(message[:min(len(message), MaxMessageBytes)], "")
+}

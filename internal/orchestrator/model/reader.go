@@ -1,0 +1,177 @@
+package model
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// Reader is api.Store.ReadStream on one node. Everything that has ended is read
+// through it on demand, so that State holds only what has not.
+type Reader func(request api.ReadStreamRequest) (api.StreamPage, error)
+
+// ReadPage is a stale read that returns an empty page for a stream that does not exist.
+func (r Reader) ReadPage(request api.ReadStreamRequest) (api.StreamPage, error) {
+	request.Stale = true
+	page, err := r(request)
+	if api.CodeOf(err) == api.CodeNotFound {
+		return api.StreamPage{LastVersion: api.NoStream}, nil
+	}
+	return page, err
+}
+
+// ReadEvent returns the last event of stream with at most the given version, which may be api.StreamEnd.
+func (r Reader) ReadEvent(stream string, version api.Version) (event api.Event, found bool, err error) {
+	page, err := r.ReadPage(api.ReadStreamRequest{Stream: stream, From: version, Backward: true, Limit: 1})
+	if len(page.Events) == 0 {
+		return api.Event{Version: api.NoStream}, false, err
+	}
+	return page.Events[0], true, nil
+}
+
+// Exists reports whether stream has an event.
+func (r Reader) Exists(stream string) (bool, error) {
+	_, found, err := r.ReadEvent(stream, api.StreamEnd)
+	return found, err
+}
+
+// VisitEvents calls visit for the events of stream from the given version, until it returns false or an error.
+func (r Reader) VisitEvents(stream string, from api.Version, visit func(api.Event) (bool, error)) error {
+	for {
+		page, err := r.ReadPage(api.ReadStreamRequest{Stream: stream, From: from})
+		for _, event := range page.Events {
+			if continues, err := visit(event); !continues || err != nil {
+				return err
+			}
+			from++
+		}
+		if len(page.Events) == 0 || from > page.LastVersion {
+			return err
+		}
+	}
+}
+
+// VisitConsumers is VisitEvents for the instances of realm that were built from
+// the output of the run runID. They need not be current.
+func (r Reader) VisitConsumers(realm, runID string, from api.Version, visit func(api.Instance, api.Version) (bool, error)) error {
+	stream := KindConsumer.Stream(realm, runID)
+	if api.ValidateStream(stream) != nil {
+		return nil
+	}
+	return r.VisitEvents(stream, from, func(event api.Event) (bool, error) {
+		consumer, err := Decode[api.Instance](event)
+		if err != nil || partition.Realm(consumer.Partition) != realm || partition.Validate(consumer.Partition) != nil {
+			return true, checkFormat(event)
+		}
+		return visit(consumer, event.Version)
+	})
+}
+
+// ReadLatest returns the data of the last well-formed event of eventType, or
+// the zero value, and the last version of stream.
+func ReadLatest[T any](reader Reader, stream, eventType string) (T, api.Version, error) {
+	data, _, lastVersion, err := findLatest[T](reader, stream, func(candidate string) bool { return candidate == eventType })
+	return data, lastVersion, err
+}
+
+func findLatest[T any](reader Reader, stream string, acceptsType func(string) bool) (data T, event api.Event, lastVersion api.Version, err error) {
+	lastVersion = api.NoStream
+	for version := api.StreamEnd; version >= 0; version = event.Version - 1 {
+		if event, _, err = reader.ReadEvent(stream, version); err != nil {
+			break
+		}
+		lastVersion = max(lastVersion, event.Version)
+		if !acceptsType(event.Type) {
+			continue
+		}
+		if decoded, err := Decode[T](event); err == nil || errors.Is(err, codec.ErrNewerFormat) {
+			return decoded, event, lastVersion, err
+		}
+	}
+	return data, api.Event{}, lastVersion, err
+}
+
+// ReadJobs returns the well-formed definitions that a catalog of realm lists, in name order.
+func (r Reader) ReadJobs(realm string, catalog CatalogPublished) ([]*Job, error) {
+	var jobs []*Job
+	for _, name := range slices.Sorted(maps.Keys(catalog.Jobs)) {
+		event, _, err := r.ReadEvent(KindJob.Stream(realm, name), catalog.Jobs[name])
+		if err = cmp.Or(err, checkFormat(event)); err != nil && api.CodeOf(err) != api.CodeInvalidArgument {
+			return nil, err
+		}
+		if job, err := DecodeJob(event); err == nil && event.Type == TypeJobDefined {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs, nil
+}
+
+// PartitionHead is the current record of a partition.
+type PartitionHead struct {
+	PartitionRecord
+	State api.PartitionState
+	// Version is the last version of the stream. Position and Time are those of the record.
+	Version  api.Version
+	Position api.Position
+	Time     time.Time
+}
+
+// IsInstance reports whether the run built the partition's current, valid instance.
+func (h PartitionHead) IsInstance(runID string) bool {
+	return h.State == api.PartitionBuilt && h.RunID == runID
+}
+
+// ReadPartition returns the head of a partition of any readable realm.
+func (r Reader) ReadPartition(name string) (PartitionHead, error) {
+	record, event, lastVersion, err := findLatest[PartitionRecord](r, PartitionStream(name), func(eventType string) bool {
+		_, found := PartitionTypes.FindState(eventType)
+		return found
+	})
+	state, found := PartitionTypes.FindState(event.Type)
+	if !found {
+		state = api.PartitionMissing
+	}
+	return PartitionHead{PartitionRecord: record, State: state, Version: lastVersion, Position: event.Position, Time: event.Time}, err
+}
+
+// Topology names the other realms that a realm can read.
+type Topology struct {
+	// Mirrored is sorted. Relayed are those of them without a direct link, which need not mirror the local realm.
+	Mirrored, Relayed []string
+}
+
+// NewTopology returns the topology that status describes.
+func NewTopology(status api.Status) Topology {
+	var topology Topology
+	linked := make(map[string]bool, len(status.Links))
+	for _, link := range status.Links {
+		linked[link.Realm] = true
+	}
+	for _, mirror := range status.Mirrors {
+		topology.Mirrored = append(topology.Mirrored, mirror.Realm)
+	}
+	slices.Sort(topology.Mirrored)
+	topology.Relayed = slices.DeleteFunc(slices.Clone(topology.Mirrored), func(realm string) bool { return linked[realm] })
+	return topology
+}
+
+// CheckDelivery returns CodeUnknownRealm or CodeFailedPrecondition unless the realms local and owner mirror each other.
+func (t Topology) CheckDelivery(reader Reader, local, owner string) error {
+	if owner != local && !slices.Contains(t.Mirrored, owner) {
+		return api.Errorf(api.CodeUnknownRealm, "realm %q does not mirror realm %q", local, owner)
+	}
+	if !slices.Contains(t.Relayed, owner) {
+		return nil
+	}
+	declared, _, err := ReadLatest[MirrorsDeclared](reader, RelayedStream(owner), TypeMirrorsDeclared)
+	if err == nil && !slices.Contains(declared.Realms, local) {
+		return api.Errorf(api.CodeFailedPrecondition, "realm %q has no jobs or does not mirror realm %q, so it would never act on the request", owner, local)
+	}
+	return err
+}

@@ -1,0 +1,250 @@
+package model
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
+)
+
+// State is the fold of one realm's own orchestrator streams. Requests of other
+// realms enter it only as local events that the scheduler imports.
+//
+// It holds nothing that has ended: a want, run, taint or backfill leaves it with
+// the event that seals its stream. Only Apply modifies it, and it is consistent
+// between appends. It is not safe for concurrent use.
+type State struct {
+	Realm string
+	// Position is that of the last applied event.
+	Position api.Position
+	// Epoch is the last version of EpochStream.
+	Epoch api.Version
+	// Jobs and LastTicks are keyed by the NAME of the job stream.
+	Jobs      map[string]*Job
+	LastTicks map[string]time.Time
+	Wants     map[string]*Want
+	Runs      map[string]*Run
+	Targets   map[string]*Target
+	Workers   map[string]*Worker
+	Taints    map[string]*Taint
+	Backfills map[string]*Backfill
+	// Imports is keyed by another realm's stream.
+	Imports map[string]StreamImported
+
+	// The remaining fields are indexes over those above.
+	activeJobs []*Job
+	// inputWants is keyed by parent partition, then by input partition.
+	inputWants map[string]map[string]*Want
+	loads      map[Key]Load
+	observe    func(Key)
+}
+
+// Key names a part of the State: a job, want, run, worker, taint or backfill,
+// or with KindPartition a Target. KindScheduler stands for the lease clock.
+type Key struct {
+	Kind Kind
+	Name string
+}
+
+// Header identifies the stream of a want, run, taint or backfill.
+type Header struct {
+	ID string
+	// Position and CreatedAt are those of the first event.
+	Position  api.Position
+	CreatedAt time.Time
+}
+
+// ReadHeader returns h. It lets generic code reach the embedded Header.
+func (h Header) ReadHeader() Header { return h }
+
+// SortByCreation returns the values of items, oldest first.
+func SortByCreation[T interface{ ReadHeader() Header }](items map[string]T) []T {
+	return slices.SortedFunc(maps.Values(items), func(first, second T) int {
+		return cmp.Compare(first.ReadHeader().Position, second.ReadHeader().Position)
+	})
+}
+
+// Job is a definition that the realm has published or imported.
+type Job struct {
+	Key  string
+	Info api.JobInfo
+	Spec *jobspec.Spec `json:"-"`
+}
+
+// Want is a want that has not ended.
+type Want struct {
+	Header
+	WantCreated
+	// Version is the last version of the want stream.
+	Version api.Version
+	// Outcome is set once an event has decided it. The scheduler then appends it.
+	Outcome *WantOutcome
+	// CancelRequested is set for a want that another realm decides.
+	CancelRequested bool
+}
+
+// Parent returns the local partition that needs the want's partition as an input, if any.
+func (w *Want) Parent() string {
+	if w.Source != SourceInput || w.InheritedRank == nil || len(w.InheritedRank.Ancestors) == 0 {
+		return ""
+	}
+	return w.InheritedRank.Ancestors[len(w.InheritedRank.Ancestors)-1]
+}
+
+// Target is a local partition that has a live run, or wants without an Outcome.
+// It is deleted when it has neither, so a later want starts with the first attempt.
+type Target struct {
+	// Wants are in creation order.
+	Wants            []*Want `json:"-"`
+	Run              *Run    `json:"-"`
+	FailedAttempts   int
+	RetryAt          time.Time
+	DiscoveredInputs []string
+}
+
+// Run is a live run.
+//
+// Its silence is measured by the lease clock. The scheduler appends
+// LeaseClockAdvanced with the monotonic time since its previous one was
+// acknowledged. A run's first such event after it was heard from adds nothing,
+// and each later one adds to Silence. So Silence never exceeds the real time
+// since the worker sent its last event, barely grows while the store is not
+// writable, and is kept across scheduler failovers.
+type Run struct {
+	Header
+	RunScheduled
+	// WorkerNonce is that of the worker's registration when the run was scheduled or started.
+	WorkerNonce string
+	// Version is the last version of the run stream. The run has started if it is above 0.
+	Version api.Version
+	Silence time.Duration
+	// Renewed is true if the run stream has grown since the lease clock last advanced.
+	Renewed bool
+}
+
+// Worker is the latest registration of a worker's name.
+type Worker struct {
+	WorkerRegistered
+	Name         string
+	RegisteredAt time.Time
+	// State is ready, lost or stopped.
+	State    api.WorkerState
+	Draining bool
+}
+
+// Accepts reports whether the worker is given runs of job.
+func (w *Worker) Accepts(job *Job) bool {
+	return w.State == api.WorkerReady && !w.Draining &&
+		!slices.ContainsFunc(job.Info.Labels, func(label string) bool { return !slices.Contains(w.Labels, label) })
+}
+
+// Taint is a taint of local partitions that has not been fully applied.
+//
+// The cascade is a breadth-first search in bounded steps. An instance's
+// consumers are read only after its own taint has committed; from then on no
+// run can add one, because success is conditional on the versions of inputs.
+type Taint struct {
+	Header
+	TaintCreated
+	// NextIndex is the first partition of the range that has not been examined.
+	NextIndex int
+	// Frontier has the tainted instances whose consumers have not been examined,
+	// and NextConsumer is the next version of the first one's consumer stream.
+	Frontier     []api.Instance
+	NextConsumer api.Version
+}
+
+// Backfill is a backfill of local partitions that has not ended.
+type Backfill struct {
+	Header
+	BackfillCreated
+	// Recorded is the last progress in the backfill's stream, where other realms read it.
+	Progress, Recorded BackfillProgress
+}
+
+// Load counts live runs, and those of them that are background work.
+type Load struct{ Total, Background int }
+
+// Add returns the load with count more runs.
+func (l Load) Add(count int, background bool) Load {
+	if l.Total += count; background {
+		l.Background += count
+	}
+	return l
+}
+
+// ListLoadKeys returns the keys under which the run counts toward a Load.
+func (r *RunScheduled) ListLoadKeys() [2]Key {
+	return [2]Key{{KindWorker, r.Worker}, {KindJob, r.Job.Name}}
+}
+
+// NewState returns the state of a realm without events.
+func NewState(realm string) *State {
+	return &State{
+		Realm: realm, Epoch: api.NoStream,
+		Jobs: map[string]*Job{}, LastTicks: map[string]time.Time{}, Wants: map[string]*Want{}, Runs: map[string]*Run{},
+		Targets: map[string]*Target{}, Workers: map[string]*Worker{}, Taints: map[string]*Taint{},
+		Backfills: map[string]*Backfill{}, Imports: map[string]StreamImported{},
+		inputWants: map[string]map[string]*Want{}, loads: map[Key]Load{},
+	}
+}
+
+// SetObserver makes Apply call observe for each key that may need a decision. It may be nil.
+func (s *State) SetObserver(observe func(Key)) { s.observe = observe }
+
+func (s *State) notify(kind Kind, name string) {
+	if s.observe != nil {
+		s.observe(Key{kind, name})
+	}
+}
+
+// ActiveJobs returns the jobs that the realm runs, in order of precedence.
+func (s *State) ActiveJobs() []*Job { return s.activeJobs }
+
+// FindJob returns the job that builds a local partition, or nil, and the values of its variables.
+func (s *State) FindJob(partition string) (*Job, map[string]string) {
+	_, path := api.SplitStream(partition)
+	for _, job := range s.activeJobs {
+		if values, matches := job.Spec.Pattern.Match(path); matches {
+			return job, values
+		}
+	}
+	return nil, nil
+}
+
+// InputWants returns the current wants for the inputs of parent, by partition. The caller must not modify it.
+func (s *State) InputWants(parent string) map[string]*Want { return s.inputWants[parent] }
+
+// indexJobs orders the jobs that apply here: local ones first, which replace imported ones of the same name.
+func (s *State) indexJobs() {
+	s.activeJobs = nil
+	keys, names := slices.Sorted(maps.Keys(s.Jobs)), make(map[string]bool)
+	for _, isLocal := range []bool{true, false} {
+		for _, key := range keys {
+			job := s.Jobs[key]
+			if (job.Info.Realm == s.Realm) == isLocal && !names[job.Info.Name] && job.Spec.AppliesTo(job.Info.Realm, s.Realm) {
+				names[job.Info.Name] = true
+				s.activeJobs = append(s.activeJobs, job)
+			}
+		}
+	}
+}
+
+func (s *State) ensureTarget(partition string) *Target {
+	if s.Targets[partition] == nil {
+		s.Targets[partition] = &Target{}
+	}
+	s.notify(KindPartition, partition)
+	return s.Targets[partition]
+}
+
+// releaseTarget deletes the target of partition if nothing refers to it.
+func (s *State) releaseTarget(partition string) {
+	if target := s.Targets[partition]; target != nil && target.Run == nil && len(target.Wants) == 0 {
+		delete(s.Targets, partition)
+	}
+	s.notify(KindPartition, partition)
+}

@@ -1,0 +1,231 @@
+package scheduler
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+const maxImportEvents = 500
+
+// planImports copies what other realms ask of this one into local events. It
+// reads three streams per mirrored realm, whatever else that realm appends: its
+// job catalog, its outbox for this realm and its invalidations. It reports
+// whether the active jobs are about to change.
+func (s *Scheduler) planImports() (changesJobs bool) {
+	if s.deleteUntrustedJobs() {
+		s.nextPoll = 0
+		return true
+	}
+	s.attemptStep(relayedKey, s.declareRelayedMirrors)
+	for _, origin := range s.topology.Mirrored {
+		key := model.Key{Kind: model.KindOutbox, Name: origin}
+		decisionCount, _ := s.attemptStep(key, func() error {
+			importsJobs, err := s.importOrigin(key, origin)
+			changesJobs = changesJobs || importsJobs
+			return err
+		})
+		if decisionCount > 0 {
+			s.nextPoll = 0
+		}
+	}
+	return changesJobs
+}
+
+func (s *Scheduler) importOrigin(key model.Key, origin string) (importsJobs bool, err error) {
+	// The outbox is read before the catalog, so a want never precedes the job that was published for it.
+	messages, err := s.readUnimported(model.KindOutbox.Stream(origin, s.state.Realm))
+	if err != nil {
+		return false, err
+	}
+	if importsJobs, err = s.importJobs(key, origin); importsJobs || err != nil {
+		return importsJobs, err
+	}
+	invalidations, err := s.readUnimported(model.InvalidationStream(origin))
+	if err != nil {
+		return false, err
+	}
+	return false, errors.Join(s.importEvents(key, messages, s.importMessage), s.importEvents(key, invalidations, s.importInvalidation))
+}
+
+// readUnimported returns the next events of another realm's stream.
+func (s *Scheduler) readUnimported(stream string) ([]api.Event, error) {
+	var from api.Version
+	if imported, found := s.state.Imports[stream]; found {
+		last, _, err := s.environment.Reader.ReadEvent(stream, imported.Version)
+		if err != nil {
+			return nil, err
+		}
+		// A later event in an imported version means that the origin was restored
+		// from a backup. Imports are idempotent, so the stream is read again.
+		if !last.Time.After(imported.Time) {
+			from = imported.Version + 1
+		}
+	}
+	page, err := s.environment.Reader.ReadPage(api.ReadStreamRequest{Stream: stream, From: from, Limit: maxImportEvents})
+	return page.Events, err
+}
+
+func newImportCursor(event api.Event) model.StreamImported {
+	return model.StreamImported{Stream: event.Stream, Version: event.Version, Time: event.Time}
+}
+
+// importEvents records the effects of events and the cursor in one append.
+func (s *Scheduler) importEvents(key model.Key, events []api.Event, importEvent func(*model.Batch, api.Event) error) error {
+	if len(events) == 0 {
+		return nil
+	}
+	batch := s.addDecision(key)
+	var cursor model.StreamImported
+	for ; len(events) > 0 && !batch.IsFull(); events = events[1:] {
+		if err := importEvent(batch, events[0]); err != nil {
+			return err
+		}
+		cursor = newImportCursor(events[0])
+	}
+	batch.Add(model.InboxStream(s.state.Realm), api.AnyVersion, model.TypeStreamImported, cursor)
+	return nil
+}
+
+// skipMalformed reports why event cannot be imported. It returns an error only
+// for an event of a later release, which is imported after an upgrade.
+func skipMalformed(event api.Event, cause error) error {
+	if errors.Is(cause, codec.ErrNewerFormat) {
+		return cause
+	}
+	slog.Warn("skipped a malformed build event", "stream", event.Stream, "version", event.Version, "error", cause)
+	return nil
+}
+
+// importInvalidation creates a local taint if anything here has read one of the tainted instances.
+func (s *Scheduler) importInvalidation(batch *model.Batch, event api.Event) error {
+	announced, err := model.Decode[model.TaintCreated](event)
+	if err != nil {
+		return skipMalformed(event, err)
+	}
+	origin, _ := api.SplitStream(event.Stream)
+	isLiveInput := make(map[api.Instance]bool)
+	for _, run := range s.state.Runs {
+		for _, input := range run.Inputs {
+			isLiveInput[input.Instance] = true
+		}
+	}
+	taint := model.TaintCreated{Reason: model.FormatMessage("%s", announced.Reason), NoRebuild: announced.NoRebuild}
+	for _, instance := range announced.Instances {
+		isUsed := isLiveInput[instance]
+		if err := s.environment.Reader.VisitConsumers(s.state.Realm, instance.RunID, 0, func(api.Instance, api.Version) (bool, error) {
+			isUsed = true
+			return false, nil
+		}); err != nil {
+			return err
+		}
+		if isUsed && model.RunRealm(instance.RunID) == origin {
+			taint.Instances = append(taint.Instances, instance)
+		}
+	}
+	if len(taint.Instances) > 0 {
+		batch.CreateTaint(model.GeneratedIDPrefix+"cascade:"+origin+":"+s.generateID(), taint)
+	}
+	return nil
+}
+
+// readPastInvalidations is a model.Reader that never shows an instance as built
+// after its taint has been imported. Only the mirror of a node that has just
+// become the leader can be that far behind, and then the read waits.
+func (s *Scheduler) readPastInvalidations(request api.ReadStreamRequest) (api.StreamPage, error) {
+	origin, _ := api.SplitStream(request.Stream)
+	if imported, found := s.state.Imports[model.InvalidationStream(origin)]; found {
+		last, _, err := s.environment.Reader.ReadEvent(imported.Stream, imported.Version)
+		request.Stale = err == nil && last.Version == imported.Version
+	}
+	return s.environment.Reader(request)
+}
+
+func (s *Scheduler) isTrusted(origin string) bool {
+	return origin == s.state.Realm || slices.ContainsFunc(s.config.TrustedRealms, func(glob string) bool {
+		matches, _ := path.Match(glob, origin)
+		return matches
+	})
+}
+
+// deleteUntrustedJobs reports whether the State has jobs from a realm that is no longer trusted.
+func (s *Scheduler) deleteUntrustedJobs() (found bool) {
+	for _, key := range slices.Sorted(maps.Keys(s.state.Jobs)) {
+		if s.isTrusted(s.state.Jobs[key].Info.Realm) {
+			continue
+		}
+		if found = true; !s.isDelayed(trustKey) {
+			s.addDecision(trustKey).Add(model.KindJob.Stream(s.state.Realm, key), api.AnyVersion, model.TypeJobDeleted, model.Empty{})
+		}
+	}
+	return found
+}
+
+// importJobs makes the imported jobs of origin equal to those of its latest catalog that apply here.
+func (s *Scheduler) importJobs(key model.Key, origin string) (changesJobs bool, err error) {
+	if !s.isTrusted(origin) {
+		return false, nil
+	}
+	catalog, found, err := s.environment.Reader.ReadEvent(model.CatalogStream(origin), api.StreamEnd)
+	cursor, imported := newImportCursor(catalog), s.state.Imports[catalog.Stream]
+	isMirrorBehind := cursor.Version < imported.Version && !cursor.Time.After(imported.Time)
+	if !found || isMirrorBehind || s.comparedCatalogs[origin] == cursor {
+		return false, err
+	}
+	changes, err := s.listJobChanges(origin, catalog)
+	if err != nil {
+		return false, err
+	}
+	if len(changes) == 0 {
+		s.comparedCatalogs[origin] = cursor
+		return false, nil
+	}
+	batch := s.addDecision(key)
+	for _, jobKey := range slices.Sorted(maps.Keys(changes)) {
+		batch.AddEvent(model.KindJob.Stream(s.state.Realm, jobKey), api.AnyVersion, changes[jobKey])
+	}
+	batch.Add(model.InboxStream(s.state.Realm), api.AnyVersion, model.TypeStreamImported, cursor)
+	return true, nil
+}
+
+// listJobChanges returns the event to append to each local job stream, by its NAME.
+func (s *Scheduler) listJobChanges(origin string, catalogEvent api.Event) (map[string]api.NewEvent, error) {
+	catalog, err := model.Decode[model.CatalogPublished](catalogEvent)
+	if err != nil {
+		return nil, skipMalformed(catalogEvent, err)
+	}
+	published, err := s.environment.Reader.ReadJobs(origin, catalog)
+	changes := make(map[string]api.NewEvent)
+	for jobKey, job := range s.state.Jobs {
+		if job.Info.Realm == origin {
+			changes[jobKey] = api.NewEvent{Type: model.TypeJobDeleted, Data: model.Encode(model.Empty{})}
+		}
+	}
+	for _, job := range published {
+		if !job.Spec.AppliesTo(origin, s.state.Realm) {
+			continue
+		}
+		jobKey := model.ImportedID(origin, job.Info.Name)
+		changes[jobKey] = api.NewEvent{Type: model.TypeJobImported, Data: model.Encode(job.Info)}
+		if current := s.state.Jobs[jobKey]; current != nil && current.Info.Version == job.Info.Version && current.Info.UpdatedAt.Equal(job.Info.UpdatedAt) {
+			delete(changes, jobKey)
+		}
+	}
+	return changes, err
+}
+
+// declareRelayedMirrors lets realms without a direct link to this one see that their requests are read.
+func (s *Scheduler) declareRelayedMirrors() error {
+	stream := model.RelayedStream(s.state.Realm)
+	declared, _, err := model.ReadLatest[model.MirrorsDeclared](s.environment.Reader, stream, model.TypeMirrorsDeclared)
+	if err == nil && len(s.state.Jobs) > 0 && !slices.Equal(declared.Realms, s.topology.Relayed) {
+		s.addDecision(relayedKey).Add(stream, api.AnyVersion, model.TypeMirrorsDeclared, model.MirrorsDeclared{Realms: s.topology.Relayed})
+	}
+	return err
+}

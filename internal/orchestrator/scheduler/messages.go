@@ -1,0 +1,98 @@
+package scheduler
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// importMessage adds the effect of one event of another realm's outbox. Doing so twice has no further effect.
+func (s *Scheduler) importMessage(batch *model.Batch, event api.Event) error {
+	origin, _ := api.SplitStream(event.Stream)
+	message, err := model.Decode[model.Message](event)
+	localID := model.ImportedID(origin, message.ID)
+	if err == nil {
+		err = s.validateMessage(message)
+	}
+	switch {
+	case err != nil:
+		return skipMalformed(event, err)
+	case message.Want != nil:
+		return s.createOnce(batch, model.KindWant, localID, func() { batch.CreateWant(localID, convertRemoteWant(*message.Want, event.Time)) })
+	case message.Taint != nil:
+		message.Taint.Instances = nil
+		return s.createOnce(batch, model.KindTaint, localID, func() { batch.CreateTaint(localID, *message.Taint) })
+	case message.Backfill != nil:
+		return s.createOnce(batch, model.KindBackfill, localID, func() { batch.CreateBackfill(localID, *message.Backfill) })
+	case message.CancelWant != nil:
+		if s.isOpen(batch, model.KindWant, localID, s.state.Wants[localID] != nil) {
+			batch.EndWant(localID, model.WantOutcome{State: api.WantCanceled, Message: message.CancelWant.Message, Superseded: message.CancelWant.Superseded})
+		}
+	case message.CancelBackfill:
+		s.importBackfillCancel(batch, localID)
+	case message.WantOutcome != nil:
+		if want := s.state.Wants[message.ID]; want != nil && partition.Realm(want.Partition) == origin && s.isOpen(batch, model.KindWant, want.ID, true) {
+			batch.EndWant(want.ID, *message.WantOutcome)
+		}
+	}
+	return nil
+}
+
+func (s *Scheduler) validateMessage(message model.Message) (err error) {
+	partitions := s.state.Realm
+	switch {
+	case message.Want != nil:
+		partitions, err = message.Want.Partition, partition.Validate(message.Want.Partition)
+	case message.Taint != nil:
+		partitions = message.Taint.Partition
+		_, err = message.Taint.ParseRoots()
+	case message.Backfill != nil:
+		partitions = message.Backfill.Partition
+		_, err = message.Backfill.ParsePartitions()
+	case message.WantOutcome != nil && !message.WantOutcome.State.IsTerminal():
+		err = fmt.Errorf("want state %.100q is not terminal", message.WantOutcome.State)
+	}
+	if partition.Realm(partitions) != s.state.Realm {
+		err = fmt.Errorf("%.255q is not in realm %q", partitions, s.state.Realm)
+	}
+	return errors.Join(err, api.ValidateText("id", message.ID, api.MaxBuildIDBytes))
+}
+
+func convertRemoteWant(requested model.WantCreated, requestedAt time.Time) model.WantCreated {
+	created := model.WantCreated{Partition: requested.Partition, Source: model.SourceRemote, Priority: requested.Priority, InheritedRank: requested.InheritedRank}
+	if requested.TTL > 0 {
+		created.ExpiresAt = requestedAt.Add(time.Duration(requested.TTL))
+	}
+	return created
+}
+
+// createOnce calls create unless the stream for id exists, in the store or in batch.
+func (s *Scheduler) createOnce(batch *model.Batch, kind model.Kind, id string, create func()) error {
+	stream := kind.Stream(s.state.Realm, id)
+	exists, err := s.environment.Reader.Exists(stream)
+	if err == nil && !exists && !batch.Contains(stream) {
+		create()
+	}
+	return err
+}
+
+// isOpen reports whether the stream for id exists and is not sealed once batch is applied.
+func (s *Scheduler) isOpen(batch *model.Batch, kind model.Kind, id string, isInState bool) bool {
+	stream := kind.Stream(s.state.Realm, id)
+	return (isInState || batch.Contains(stream)) && !batch.Seals(stream)
+}
+
+func (s *Scheduler) importBackfillCancel(batch *model.Batch, id string) {
+	var progress model.BackfillProgress
+	backfill := s.state.Backfills[id]
+	if backfill != nil {
+		progress = backfill.Progress
+	}
+	if s.isOpen(batch, model.KindBackfill, id, backfill != nil) {
+		batch.EndBackfill(id, api.BackfillCanceled, progress)
+	}
+}

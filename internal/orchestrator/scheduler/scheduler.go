@@ -1,0 +1,313 @@
+// Package scheduler decides what to append next for a realm's builds. It starts
+// no goroutine, reads no clock and is deterministic.
+package scheduler
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+// Defaults of Config.
+const (
+	DefaultHeartbeatInterval = 5 * time.Second
+	DefaultLeaseTimeout      = 30 * time.Second
+)
+
+const (
+	maxPollInterval = 250 * time.Millisecond
+	// maxRoundDecisions and maxRoundEvaluations bound the duration of a round.
+	maxRoundDecisions   = 512
+	maxRoundEvaluations = 1024
+	maxImmediateRetries = 8
+	transientRetryDelay = 250 * time.Millisecond
+	permanentRetryDelay = 5 * time.Second
+	// fencedDelay lets a deposed node learn that it is not the leader before it starts another epoch.
+	fencedDelay = 500 * time.Millisecond
+)
+
+// Config configures a Scheduler.
+type Config struct {
+	Node string
+	// Nonce is unique to this Scheduler, and is part of the IDs that it generates.
+	Nonce string
+	// A zero duration selects the default.
+	HeartbeatInterval, LeaseTimeout time.Duration
+	// TrustedRealms are path.Match patterns of the realms whose jobs are imported.
+	TrustedRealms []string
+}
+
+// WithDefaults returns the configuration with both durations set. If only one
+// is given, the other keeps the ratio of the defaults where its own default would not fit.
+func (c Config) WithDefaults() Config {
+	const ratio = DefaultLeaseTimeout / DefaultHeartbeatInterval
+	c.LeaseTimeout = cmp.Or(c.LeaseTimeout, max(DefaultLeaseTimeout, ratio*c.HeartbeatInterval))
+	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, min(DefaultHeartbeatInterval, c.LeaseTimeout/ratio))
+	return c
+}
+
+// Environment is what a round may observe besides the State.
+type Environment struct {
+	// RealmTime is the median of the nodes' clocks. It drives schedules, retry delays and want expiry.
+	RealmTime time.Time
+	// Monotonic counts from any origin, and drives leases.
+	Monotonic time.Duration
+	// Reader must be at least as current as the State.
+	Reader       model.Reader
+	ReadTopology func() model.Topology
+}
+
+// Decision is one atomic append.
+type Decision struct {
+	*model.Batch
+	// key is what to examine again once the outcome is known.
+	key model.Key
+}
+
+// Keys of the decisions that concern no part of the State.
+var (
+	epochKey   = model.Key{Kind: model.KindScheduler, Name: "epoch"}
+	clockKey   = model.Key{Kind: model.KindScheduler, Name: "clock"}
+	trustKey   = model.Key{Kind: model.KindScheduler, Name: "trust"}
+	relayedKey = model.Key{Kind: model.KindScheduler, Name: "relayed"}
+)
+
+// Scheduler works in rounds. The driver applies new events to the State up to
+// the end of an append, calls Plan, appends the decisions in any order or
+// concurrently, and calls Complete for each. Plan returns nothing until the
+// State includes the whole previous round, so no decision is ever in flight
+// while the next is made.
+//
+// Correctness does not depend on there being one Scheduler. Each decision is
+// conditional on the scheduler's epoch and on the streams that it was derived
+// from. After an unknown outcome the scheduler starts a new epoch, which fences
+// the append if it has not committed.
+type Scheduler struct {
+	config Config
+	state  *model.State
+
+	epoch           api.Version
+	hasEpoch        bool
+	needsEpoch      bool
+	sequence        int
+	inFlightCount   int
+	awaitedPosition api.Position
+	retries         map[model.Key]retry
+	plan
+
+	environment Environment
+	decisions   []*Decision
+}
+
+// plan is derived from the State, and is rebuilt in each epoch.
+type plan struct {
+	dirty    keyQueue
+	timers   keyedHeap[time.Time]
+	ready    readyQueues
+	leases   leaseTracker
+	topology model.Topology
+	nextPoll time.Duration
+	// comparedCatalogs has, by origin, the last catalog event that needed no import.
+	comparedCatalogs map[string]model.StreamImported
+}
+
+// retry counts the consecutive failures of a key until the monotonic time resetAt.
+type retry struct {
+	failureCount int
+	resetAt      time.Duration
+}
+
+// New returns a Scheduler that observes state until Close.
+func New(config Config, state *model.State) *Scheduler {
+	s := &Scheduler{config: config.WithDefaults(), state: state, retries: make(map[model.Key]retry)}
+	s.resetPlan(0)
+	state.SetObserver(s.markDirty)
+	return s
+}
+
+// Close detaches the Scheduler from its State.
+func (s *Scheduler) Close() { s.state.SetObserver(nil) }
+
+// PollInterval returns how often Plan must be called when no event arrives.
+func (s *Scheduler) PollInterval() time.Duration {
+	return min(maxPollInterval, s.computeClockInterval())
+}
+
+// HasBacklog reports whether the last round left work that the next Plan can do at once.
+func (s *Scheduler) HasBacklog() bool { return s.hasEpoch && !s.isAwaitingRound() && s.dirty.Len() > 0 }
+
+func (s *Scheduler) isAwaitingRound() bool {
+	return s.inFlightCount > 0 || s.state.Position < s.awaitedPosition
+}
+
+// Plan returns the decisions of the next round.
+func (s *Scheduler) Plan(environment Environment) []*Decision {
+	if s.isAwaitingRound() {
+		return nil
+	}
+	s.environment, s.decisions = environment, nil
+	s.resetRetries()
+	if s.hasEpoch && s.state.Epoch != s.epoch {
+		s.hasEpoch = false
+		s.retries[epochKey] = retry{maxImmediateRetries, environment.Monotonic + fencedDelay}
+	}
+	if s.hasEpoch || !s.needsEpoch {
+		s.planRound()
+	}
+	if !s.hasEpoch {
+		s.planEpoch()
+	}
+	s.inFlightCount = len(s.decisions)
+	return s.decisions
+}
+
+// planEpoch replaces the round by the start of an epoch. A realm that has no builds appends nothing.
+func (s *Scheduler) planEpoch() {
+	s.needsEpoch = s.needsEpoch || len(s.decisions)+len(s.state.Jobs)+len(s.state.Runs) > 0
+	s.decisions = nil
+	if s.needsEpoch && !s.isDelayed(epochKey) {
+		s.epoch = s.state.Epoch
+		s.addDecision(epochKey).Add(model.EpochStream(s.state.Realm), s.epoch, model.TypeEpochStarted, model.EpochStarted{Node: s.config.Node})
+	}
+}
+
+func (s *Scheduler) planRound() {
+	isPollDue := s.environment.Monotonic >= s.nextPoll
+	changesJobs := false
+	if isPollDue {
+		s.nextPoll = s.environment.Monotonic + s.PollInterval()
+		s.topology = s.environment.ReadTopology()
+		changesJobs = s.planImports()
+		s.planSchedules()
+	}
+	s.planLeases()
+	// A rebuild that started during a cascade could read an input that is about to be tainted.
+	if s.planTaint() || changesJobs {
+		return
+	}
+	s.planBackfills(isPollDue)
+	s.evaluateDirty()
+	s.assignRuns()
+}
+
+// Complete reports the outcome of a decision's append at the monotonic time now.
+func (s *Scheduler) Complete(decision *Decision, results []api.AppendResult, err error, now time.Duration) {
+	s.inFlightCount--
+	s.environment.Monotonic = now
+	if err != nil {
+		s.hasEpoch = s.hasEpoch && api.CodeOf(err) != api.CodeOutcomeUnknown
+		s.recordFailure(decision.key, err)
+		return
+	}
+	for _, result := range results {
+		s.awaitedPosition = max(s.awaitedPosition, result.Position)
+	}
+	delete(s.retries, decision.key)
+	switch decision.key {
+	case epochKey:
+		s.epoch, s.hasEpoch = results[0].LastVersion, true
+		clear(s.retries)
+		s.resetPlan(now)
+	case clockKey:
+		s.leases.clockStart = now
+	default:
+		s.markDirty(decision.key)
+	}
+}
+
+func (s *Scheduler) resetPlan(now time.Duration) {
+	s.plan = plan{
+		timers:           keyedHeap[time.Time]{compare: time.Time.Compare},
+		leases:           leaseTracker{clockStart: now, needsScan: true},
+		comparedCatalogs: make(map[string]model.StreamImported),
+	}
+	s.markAllDirty()
+}
+
+func (s *Scheduler) markAllDirty() {
+	for _, want := range model.SortByCreation(s.state.Wants) {
+		if want.Outcome != nil {
+			s.dirty.push(model.Key{Kind: model.KindWant, Name: want.ID})
+		}
+		s.dirty.push(model.Key{Kind: model.KindPartition, Name: want.Partition})
+		s.dirty.push(model.Key{Kind: model.KindPartition, Name: want.Parent()})
+	}
+	for _, run := range model.SortByCreation(s.state.Runs) {
+		s.dirty.push(model.Key{Kind: model.KindPartition, Name: run.Partition})
+	}
+}
+
+// markDirty notes a change. Kinds without a case here are examined in every round or poll.
+func (s *Scheduler) markDirty(key model.Key) {
+	switch key.Kind {
+	case model.KindPartition, model.KindWant:
+		s.dirty.push(key)
+	case model.KindJob:
+		s.ready = readyQueues{}
+		s.dirty.push(model.Key{Kind: model.KindJob})
+	case model.KindWorker, model.KindScheduler:
+		s.leases.needsScan = true
+	}
+}
+
+func (s *Scheduler) generateID() string {
+	s.sequence++
+	return s.config.Nonce + "-" + strconv.Itoa(s.sequence)
+}
+
+// addDecision adds an empty decision to the round. The epoch is the first stream of its append.
+func (s *Scheduler) addDecision(key model.Key) *model.Batch {
+	batch := model.NewBatch(s.state.Realm, s.generateID())
+	batch.Require(model.EpochStream(s.state.Realm), s.epoch)
+	s.decisions = append(s.decisions, &Decision{Batch: batch, key: key})
+	return batch
+}
+
+// attemptStep calls step unless key is delayed, and discards its decisions if a read fails.
+// It returns the count of decisions, and whether step succeeded.
+func (s *Scheduler) attemptStep(key model.Key, step func() error) (decisionCount int, succeeded bool) {
+	if s.isDelayed(key) {
+		return 0, false
+	}
+	previousCount := len(s.decisions)
+	if err := step(); err != nil {
+		s.decisions = s.decisions[:previousCount]
+		s.recordFailure(key, err)
+		return 0, false
+	}
+	return len(s.decisions) - previousCount, true
+}
+
+func (s *Scheduler) isDelayed(key model.Key) bool {
+	return s.retries[key].failureCount >= maxImmediateRetries
+}
+
+func (s *Scheduler) recordFailure(key model.Key, err error) {
+	next := retry{maxImmediateRetries, s.environment.Monotonic + transientRetryDelay}
+	switch code := api.CodeOf(err); {
+	case code == api.CodeWrongExpectedVersion || code == api.CodeStreamSealed:
+		next.failureCount = s.retries[key].failureCount + 1
+		s.markDirty(key)
+	case !api.IsTransient(err) && code != api.CodeOutcomeUnknown:
+		next.resetAt = s.environment.Monotonic + permanentRetryDelay
+		slog.Warn("scheduler step failed", "realm", s.state.Realm, "kind", key.Kind, "name", key.Name, "error", err)
+	}
+	s.retries[key] = next
+}
+
+func (s *Scheduler) resetRetries() {
+	for _, key := range slices.SortedFunc(maps.Keys(s.retries), func(first, second model.Key) int {
+		return cmp.Or(cmp.Compare(first.Kind, second.Kind), cmp.Compare(first.Name, second.Name))
+	}) {
+		if s.environment.Monotonic >= s.retries[key].resetAt {
+			delete(s.retries, key)
+			s.markDirty(key)
+		}
+	}
+}

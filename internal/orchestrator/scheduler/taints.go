@@ -1,0 +1,133 @@
+package scheduler
+
+import (
+	"cmp"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+const (
+	// maxTaintStepReads and maxTaintStepInstances bound one step of a cascade.
+	maxTaintStepReads     = 2000
+	maxTaintStepInstances = 500
+)
+
+// planTaint advances the oldest taint by one step, and reports whether it did.
+func (s *Scheduler) planTaint() bool {
+	for _, taint := range model.SortByCreation(s.state.Taints) {
+		key := model.Key{Kind: model.KindTaint, Name: taint.ID}
+		if _, succeeded := s.attemptStep(key, func() error {
+			step := taintStep{state: s.state, reader: s.environment.Reader, taint: taint, batch: s.addDecision(key)}
+			return step.plan()
+		}); succeeded {
+			return true
+		}
+	}
+	return false
+}
+
+// taintStep builds one append of the cascade that is described at model.Taint.
+type taintStep struct {
+	state  *model.State
+	reader model.Reader
+	taint  *model.Taint
+	batch  *model.Batch
+
+	progress  model.TaintAdvanced
+	readCount int
+}
+
+func (t *taintStep) plan() error {
+	t.progress = model.TaintAdvanced{NextIndex: t.taint.NextIndex, NextConsumer: t.taint.NextConsumer}
+	roots, err := t.taint.ParseRoots()
+	for t.cancelFrontierReaders(); err == nil && t.progress.VisitedCount < len(t.taint.Frontier) && !t.isFull(); {
+		err = t.visitConsumers(t.taint.Frontier[t.progress.VisitedCount])
+	}
+	for ; err == nil && t.progress.NextIndex < roots.Len() && !t.isFull(); t.progress.NextIndex++ {
+		err = t.visitRoot(roots.At(t.progress.NextIndex))
+	}
+	stream := model.KindTaint.Stream(t.state.Realm, t.taint.ID)
+	t.batch.Add(stream, api.StreamExists, model.TypeTaintAdvanced, t.progress)
+	if len(t.progress.Instances) > 0 {
+		t.batch.Add(model.InvalidationStream(t.state.Realm), api.AnyVersion, model.TypeInstancesTainted,
+			model.TaintCreated{Instances: t.progress.Instances, Reason: t.taint.Reason, NoRebuild: t.taint.NoRebuild})
+	} else if t.progress.VisitedCount == len(t.taint.Frontier) && t.progress.NextIndex >= roots.Len() {
+		t.batch.AddFinal(stream, api.StreamExists, model.TypeTaintApplied, model.Empty{})
+	}
+	return err
+}
+
+func (t *taintStep) isFull() bool {
+	return t.batch.IsFull() || t.readCount >= maxTaintStepReads || len(t.progress.Instances) >= maxTaintStepInstances
+}
+
+// cancelFrontierReaders cancels the live runs that read a tainted instance. For
+// another realm's instance no version condition stops such a run from
+// publishing; if it does so first, its seal makes this step fail and repeat.
+func (t *taintStep) cancelFrontierReaders() {
+	isTainted := make(map[api.Instance]bool, len(t.taint.Frontier))
+	for _, instance := range t.taint.Frontier {
+		isTainted[instance] = true
+	}
+	for _, run := range model.SortByCreation(t.state.Runs) {
+		for _, input := range run.Inputs {
+			if isTainted[input.Instance] && !t.isFull() {
+				t.cancelRun(run, input.Partition)
+			}
+		}
+	}
+}
+
+// cancelRun leaves the run's wants open, so the partition is built again.
+func (t *taintStep) cancelRun(run *model.Run, taintedPartition string) {
+	if !t.batch.Contains(model.PartitionStream(run.Partition)) {
+		t.batch.RevokeRun(run.ID, &run.RunScheduled, api.StreamExists, model.NewTaintedOutcome(taintedPartition))
+	}
+}
+
+// visitRoot also cancels a live run, which may have read the data that the taint declares wrong.
+func (t *taintStep) visitRoot(name string) error {
+	if target := t.state.Targets[name]; target != nil && target.Run != nil {
+		t.cancelRun(target.Run, name)
+		return nil
+	}
+	return t.taintInstance(api.Instance{Partition: name})
+}
+
+func (t *taintStep) visitConsumers(instance api.Instance) error {
+	t.readCount++
+	isComplete := true
+	err := t.reader.VisitConsumers(t.state.Realm, instance.RunID, t.progress.NextConsumer, func(consumer api.Instance, version api.Version) (bool, error) {
+		if t.isFull() {
+			t.progress.NextConsumer, isComplete = version, false
+			return false, nil
+		}
+		return true, t.taintInstance(consumer)
+	})
+	if isComplete {
+		t.progress.VisitedCount++
+		t.progress.NextConsumer = 0
+	}
+	return err
+}
+
+// taintInstance taints instance if it is current. An empty RunID stands for the current one.
+func (t *taintStep) taintInstance(instance api.Instance) error {
+	t.readCount++
+	stream := model.PartitionStream(instance.Partition)
+	head, err := t.reader.ReadPartition(instance.Partition)
+	instance.RunID = cmp.Or(instance.RunID, head.RunID)
+	if err != nil || !head.IsInstance(instance.RunID) || t.batch.Contains(stream) {
+		return err
+	}
+	t.progress.Instances = append(t.progress.Instances, instance)
+	t.batch.Add(stream, head.Version, model.TypePartitionTainted, model.PartitionRecord{
+		RunID: head.RunID, Job: head.Job, Message: model.FormatMessage("taint %s: %s", t.taint.ID, cmp.Or(t.taint.Reason, "no reason given")),
+	})
+	if !t.taint.NoRebuild {
+		t.batch.CreateWant(model.GeneratedIDPrefix+"rebuild:"+head.RunID,
+			model.WantCreated{Partition: instance.Partition, Source: model.SourceTaint, DiscoveredInputs: head.DiscoveredInputs})
+	}
+	return nil
+}
