@@ -53,4 +53,23 @@ func (s *Store) checkMembersEmpty(ctx context.Context) error {
 	return nil
 }
 
+// unstageOnceFounded removes stagedMarker when the realm is founded, by whichever node.
+func (s *Store) unstageOnceFounded(ctx context.Context) error {
+	for {
+		changed := s.consensus.Changed()
+		if s.consensus.Status().RealmID != "" {
+			break
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	if !s.isStaged() {
+		return nil
+	}
+	return s.removeMarker(stagedMarker)
+}
+
 func (s *Store) isStaged() bool { return s.hasMarker(stagedMarker) }

@@ -51,7 +51,11 @@ func (s *Store) ReadablePosition(realm string) api.Position { return s.machine.R
 // CommitWatermarks commits watermarks and returns once this node has applied
 // them. One whose conditions do not hold is skipped without an error.
 func (s *Store) CommitWatermarks(ctx context.Context, watermarks []Watermark) error {
-	return s.commit(ctx, machine.EncodeWatermarks(watermarks))
+	command, err := s.machine.View().PlanWatermarks(watermarks)
+	if err != nil {
+		return s.convertError(ctx, err)
+	}
+	return s.commit(ctx, command)
 }
 
 // CommitFork stops the mirror of origin, which conflicts with a source of

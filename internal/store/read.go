@@ -66,9 +66,9 @@ func (s *Store) ListStreams(ctx context.Context, request api.ListStreamsRequest)
 	if err := machine.ResolveListRequest(&request); err != nil {
 		return list, err
 	}
-	err = s.runRead(ctx, readPlan{isStale: request.Stale}, func(view *machine.View, _ bool) (isComplete bool, err error) {
+	err = s.readOnce(ctx, request.Stale, func(view *machine.View) (err error) {
 		list, err = view.ListStreams(request)
-		return true, err
+		return err
 	})
 	return list, err
 }
@@ -87,6 +87,11 @@ type readPlan struct {
 
 // readAttempt reads from view. The parameter isOverdue is true once the interval of the plan has passed.
 type readAttempt func(view *machine.View, isOverdue bool) (isComplete bool, err error)
+
+// readOnce calls read with a view that is as current as isStale requires.
+func (s *Store) readOnce(ctx context.Context, isStale bool, read func(*machine.View) error) error {
+	return s.runRead(ctx, readPlan{isStale: isStale}, func(view *machine.View, _ bool) (bool, error) { return true, read(view) })
+}
 
 // runRead returns nil or an *api.Error.
 func (s *Store) runRead(ctx context.Context, plan readPlan, attempt readAttempt) error {

@@ -70,6 +70,7 @@ type Store struct {
 	readinessTarget atomic.Pointer[machine.View]
 	// foundingMutex allows one Init or Restore at a time.
 	foundingMutex sync.Mutex
+	verifyMutex   sync.Mutex
 }
 
 // Open locks config.Directory, recovers its state and registers the peer protocols.
@@ -125,7 +126,8 @@ func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, s.stop)
 	for _, run := range []func(context.Context) error{
-		s.consensus.Run, s.resources.Run, s.runMirrorMonitors, s.runDiskMonitor, s.runReadinessMonitor, s.runRepairs, s.runScrubber,
+		s.consensus.Run, s.resources.Run, s.runMirrorMonitors, s.runDiskMonitor,
+		s.runReadinessMonitor, s.runRepairs, s.runScrubber, s.unstageOnceFounded,
 	} {
 		group.Go(func() error {
 			if err := run(ctx); ctx.Err() == nil {

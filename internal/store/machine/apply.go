@@ -57,6 +57,7 @@ func (m *Machine) Apply(entries []core.Entry) error {
 	if m.needsInstall {
 		return fmt.Errorf("realm %s: entries cannot be applied after an incomplete snapshot has replaced applied events", m.realm)
 	}
+	m.endStaging()
 	current := m.View()
 	b := &m.batch
 	b.state, b.storedEnd, b.changedHistories = current.state, current.state.ownEnd, false

@@ -38,7 +38,13 @@ func (b *batch) applyWatermarks(watermarks []Watermark) {
 		if history == nil || history.Fork != "" || history.Watermark != watermark.Previous || watermark.Mark.Position <= watermark.Previous.Position {
 			continue
 		}
-		runs = append(runs, mergelog.Run{Source: source, Count: uint64(watermark.Mark.Position - watermark.Previous.Position)})
+		// Base can move only while none of the history's events is merged.
+		if history.Base == history.Watermark && watermark.shared.Position > history.Base.Position {
+			history.Base = watermark.shared
+		}
+		if count := watermark.Mark.Position - max(history.Watermark.Position, history.Base.Position); count > 0 {
+			runs = append(runs, mergelog.Run{Source: source, Count: uint64(count)})
+		}
 		history.advance(watermark.Mark)
 	}
 	if len(runs) > 0 {

@@ -74,12 +74,23 @@ func ValidateAppend(realm string, appends []api.StreamAppend) error {
 func EncodeWatermarks(watermarks []Watermark) []byte {
 	return appendList([]byte{commandWatermarks}, watermarks, func(buffer []byte, watermark Watermark) []byte {
 		buffer = appendOriginHeader(buffer, watermark.Origin, watermark.Generation)
-		return event.AppendMark(event.AppendMark(buffer, watermark.Previous), watermark.Mark)
+		buffer = event.AppendMark(event.AppendMark(buffer, watermark.Previous), watermark.Mark)
+		if watermark.shared.Position == 0 {
+			return codec.AppendBool(buffer, false)
+		}
+		return event.AppendMark(codec.AppendBool(buffer, true), watermark.shared)
 	})
 }
 
 func readWatermark(reader *codec.Reader) Watermark {
-	return Watermark{Origin: reader.Text(), Generation: reader.Uvarint(), Previous: event.ReadMark(reader), Mark: event.ReadMark(reader)}
+	watermark := Watermark{Origin: reader.Text(), Generation: reader.Uvarint(), Previous: event.ReadMark(reader), Mark: event.ReadMark(reader)}
+	if reader.Bool() {
+		watermark.shared = event.ReadMark(reader)
+	}
+	if watermark.shared.Position > watermark.Mark.Position {
+		reader.Fail()
+	}
+	return watermark
 }
 
 // EncodeFork returns the command that stops the mirror of origin, which

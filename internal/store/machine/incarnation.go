@@ -94,21 +94,22 @@ func findSharedEnd(local, remote Lineage) api.Position {
 	return 0
 }
 
-// planIncarnation returns the start of incarnation id after parent, which is a mark of log.
-func planIncarnation(log *storage.Log, realm string, parent event.Mark, id string, now time.Time) (Fence, error) {
+// planIncarnation returns the start of incarnation id after parent, which is a
+// mark of log, and the commit time at parent.
+func planIncarnation(log *storage.Log, realm string, parent event.Mark, id string, now time.Time) (start Fence, parentTime time.Time, err error) {
 	lineage, err := loadLineage(log, realm, parent.Position)
 	if err != nil {
-		return Fence{}, err
+		return start, parentTime, err
 	}
 	if len(lineage) == 0 {
-		return Fence{}, api.Errorf(api.CodeFailedPrecondition, "there are no events of realm %q to restore", realm)
+		return start, parentTime, api.Errorf(api.CodeFailedPrecondition, "there are no events of realm %q to restore", realm)
 	}
 	last, err := readEvent(log, parent.Position)
 	if err != nil {
-		return Fence{}, err
+		return start, parentTime, err
 	}
 	incarnation := Incarnation{ID: id, ParentID: lineage[len(lineage)-1].ID, Parent: parent}
-	return Fence{Incarnation: incarnation, Time: clampCommitTime(now, last.Time)}, nil
+	return Fence{Incarnation: incarnation, Time: clampCommitTime(now, last.Time)}, last.Time, nil
 }
 
 // appendRestoredEvent appends the RealmRestored event of fence to log, which must end at fence.Parent.

@@ -61,6 +61,10 @@ type Machine struct {
 	// needsInstall is true from the truncation of applied events until an Install completes.
 	needsInstall bool
 
+	// stagingMutex guards isFounded, and the logs until it is set.
+	stagingMutex sync.Mutex
+	isFounded    bool
+
 	// mutex guards mirrors and declaredOrigins.
 	mutex           sync.Mutex
 	mirrors         map[mirrorKey]*mirror

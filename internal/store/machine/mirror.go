@@ -209,7 +209,7 @@ func (m *Machine) ReconcileMirror(origin string) (log *storage.Log, state Origin
 		return nil
 	})
 	if err == nil {
-		err = copyPrefix(archive, log, history.Base.Position)
+		err = copyPrefix(archive.log, log, history.Base.Position)
 	}
 	if err == nil && history.HasPendingFence() && log.End() == history.Watermark.Position {
 		err = appendRestoredEvent(log, origin, history.Fences[len(history.Fences)-1])

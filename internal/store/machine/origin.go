@@ -49,4 +49,6 @@ type Watermark struct {
 	Origin         string
 	Generation     uint64
 	Previous, Mark event.Mark
+	// shared is how far the marked events repeat the latest archive of Origin.
+	shared event.Mark
 }

@@ -70,6 +70,9 @@ func (m *Machine) Restore(encoded []byte) error {
 	if err := errors.Join(checkReaches(m.realm, m.own, manifest.OwnMark), checkReaches(MergeLogName, m.merge, manifest.MergeMark)); err != nil {
 		return err
 	}
+	if len(encoded) > 0 {
+		m.endStaging()
+	}
 	m.replaceState(manifest.state)
 	return nil
 }
@@ -103,6 +106,7 @@ func (m *Machine) Install(ctx context.Context, encoded []byte) error {
 	if err != nil {
 		return err
 	}
+	m.endStaging()
 	m.own.SetStable(manifest.OwnMark.Position)
 	if err := m.installLog(ctx, m.realm, m.own, m.View().state.ownEnd, manifest.OwnMark); err != nil {
 		return err

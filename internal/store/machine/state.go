@@ -3,7 +3,6 @@ package machine
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -98,8 +97,20 @@ func NewManifest(realm string, mark event.Mark, commitTime time.Time) Manifest {
 	return Manifest{Realm: realm, OwnMark: mark, state: state{ownEnd: mark.Position, commitTime: commitTime}}
 }
 
-// Histories returns the mirrored logs. The result must not be modified.
-func (m Manifest) Histories() []History { return slices.Clip(m.state.histories) }
+// CommitTime returns the commit time of the last own event.
+func (m Manifest) CommitTime() time.Time { return m.state.commitTime }
+
+// Marks returns the committed end of each log, in the order of View.OpenLogs.
+func (m Manifest) Marks() []event.Mark {
+	marks := []event.Mark{m.OwnMark, m.MergeMark}
+	for index := range m.state.histories {
+		marks = append(marks, m.state.histories[index].Watermark)
+	}
+	return marks
+}
+
+// MirrorCount returns the count of mirrors and archives.
+func (m Manifest) MirrorCount() int { return len(m.state.histories) }
 
 // Encode returns the durable form of the manifest.
 func (m Manifest) Encode() []byte {

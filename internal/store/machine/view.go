@@ -170,19 +170,17 @@ func (v *View) findCurrentHistory(origin string) (*History, error) {
 	return &v.state.histories[index], nil
 }
 
-// openLastArchive returns the log of the latest archive of origin, or nil if it
+// openLastArchive returns the latest archive of origin, or the zero source if it
 // has none. It fails unless all of its archives are whole, and makes them durable.
-func (v *View) openLastArchive(origin string) (last *storage.Log, err error) {
+func (v *View) openLastArchive(origin string) (last source, err error) {
 	for index := range v.state.histories {
 		if history := &v.state.histories[index]; history.Realm == origin && history.IsArchive() {
-			found, err := v.openWholeHistory(history)
+			if last, err = v.openWholeHistory(history); err == nil {
+				_, err = last.log.Sync()
+			}
 			if err != nil {
-				return nil, err
+				return source{}, err
 			}
-			if _, err := found.log.Sync(); err != nil {
-				return nil, err
-			}
-			last = found.log
 		}
 	}
 	return last, nil

@@ -1,0 +1,106 @@
+package api
+
+import (
+	"context"
+	"io"
+	"time"
+)
+
+// Maintenance verifies, backs up and restores a realm. Methods return *Error.
+type Maintenance interface {
+	// Verify reads every block and index of one node, repairs what is damaged,
+	// and compares the node's chain hashes with those of its peers.
+	Verify(ctx context.Context) (VerifyReport, error)
+	// Backup writes a consistent backup to output while appends continue.
+	Backup(ctx context.Context, request BackupRequest, output io.Writer) error
+	// CheckRestoreTarget fails unless every member is running and holds no events. It changes nothing.
+	CheckRestoreTarget(ctx context.Context) (RestoreTarget, error)
+	// Restore founds the realm as a new incarnation of the backup in input.
+	Restore(ctx context.Context, request RestoreRequest, input io.Reader) (Incarnation, error)
+	// FenceMirror ends the mirrored incarnation of another realm at its watermark
+	// and starts the incarnation that a restore from this mirror continues.
+	FenceMirror(ctx context.Context, request FenceRequest) (Incarnation, error)
+	// ResolveFork keeps a forked mirror as an archive and mirrors the conflicting history.
+	ResolveFork(ctx context.Context, request ResolveForkRequest) (ForkResolution, error)
+}
+
+// VerifyReport is the result of verifying one node.
+type VerifyReport struct {
+	Node string      `json:"node"`
+	Logs []LogReport `json:"logs"`
+	// RepairedRanges counts the damaged ranges of blocks that were repaired during the call.
+	RepairedRanges uint64 `json:"repaired_ranges"`
+	// Problems is empty if the node's data is intact and no peer contradicts it.
+	Problems []string `json:"problems"`
+}
+
+// LogReport describes one verified log: the realm's own, the merge log, a mirror or an archive.
+type LogReport struct {
+	Name     string   `json:"name"`
+	Position Position `json:"position"`
+	// Hash is the chain hash at Position, in hexadecimal.
+	Hash string `json:"hash"`
+	// AgreeingPeers have the same chain hash, as far as their copies reach.
+	AgreeingPeers []string `json:"agreeing_peers"`
+}
+
+// BackupRequest selects the content of a backup.
+type BackupRequest struct {
+	// Realm selects one log: the local realm's own, a mirror or an archive. If it
+	// is empty, the backup has the own log, all mirrors and the merged order.
+	Realm string `json:"realm"`
+	// Stale backs up what the node has, without contacting a majority.
+	Stale bool `json:"stale"`
+	// After omits the events up to this position, which RestoreTarget.StagedPosition supplies. It needs Realm.
+	After Position `json:"after"`
+}
+
+// RestoreTarget describes a node that can run a restore.
+type RestoreTarget struct {
+	Realm string `json:"realm"`
+	Node  string `json:"node"`
+	// StagedPosition is how much of the realm's log an interrupted restore has left on Node.
+	StagedPosition Position `json:"staged_position"`
+}
+
+// RestoreRequest has the options of a restore.
+type RestoreRequest struct {
+	// IncarnationID is the result of FenceMirror, whose event must end the
+	// backup. If it is empty, the restore starts an incarnation by itself.
+	IncarnationID string `json:"incarnation_id"`
+}
+
+// Incarnation is the part of a realm's log that a restore starts.
+type Incarnation struct {
+	Realm string `json:"realm"`
+	// ID is empty in a dry run.
+	ID string `json:"id"`
+	// ParentPosition is the last position kept from the previous incarnation.
+	ParentPosition Position `json:"parent_position"`
+	// ParentTime is the commit time at ParentPosition.
+	ParentTime time.Time `json:"parent_time"`
+}
+
+// FenceRequest names the mirror to fence.
+type FenceRequest struct {
+	Realm  string `json:"realm"`
+	DryRun bool   `json:"dry_run"`
+}
+
+// ResolveForkRequest names a forked mirror.
+type ResolveForkRequest struct {
+	Realm string `json:"realm"`
+	// Archive is the realm name under which the old mirror stays readable. Default: REALM-fork-N.
+	Archive string `json:"archive"`
+	DryRun  bool   `json:"dry_run"`
+}
+
+// ForkResolution describes the two histories of a resolved fork.
+type ForkResolution struct {
+	Realm   string `json:"realm"`
+	Archive string `json:"archive"`
+	// ArchivePosition is the end of the archived history.
+	ArchivePosition Position `json:"archive_position"`
+	// SharedPosition is how far the histories are known to be equal. More may turn out to be.
+	SharedPosition Position `json:"shared_position"`
+}

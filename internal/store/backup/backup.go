@@ -1,0 +1,168 @@
+// Package backup reads and writes backup files.
+//
+// A file is the magic line, a length-prefixed header, and then the blocks of
+// each log of the header's manifest in turn, as the event log exports them. The
+// manifest has the final chain hash of each log, so no trailer is needed to
+// detect a truncated or altered file.
+package backup
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/store/machine"
+)
+
+const (
+	magic          = "realmlog backup\n"
+	formatVersion  = 1
+	maxHeaderBytes = 16 << 20
+)
+
+// ErrInvalid reports input that is not a complete, intact backup.
+var ErrInvalid = errors.New("invalid backup")
+
+// Header describes a backup.
+type Header struct {
+	Manifest machine.Manifest
+	// After is the count of events omitted from the start of the first log. It is below that log's end.
+	After api.Position
+}
+
+// ExportFunc is eventlog.Log.Export for the log with the given index in Manifest.Marks.
+type ExportFunc func(logIndex int, buffer []byte, positions eventlog.Range) ([]byte, api.Position, error)
+
+// Write writes the backup that header describes.
+func Write(output io.Writer, header Header, export ExportFunc) error {
+	payload := codec.AppendBytes(binary.AppendUvarint(nil, uint64(header.After)), header.Manifest.Encode())
+	buffer := codec.AppendBytes([]byte(magic), codec.EncodeEnvelope(formatVersion, payload))
+	_, err := output.Write(buffer)
+	written := header.After
+	for logIndex, mark := range header.Manifest.Marks() {
+		for err == nil && written < mark.Position {
+			if buffer, written, err = export(logIndex, buffer[:0], eventlog.Range{First: written + 1, Last: mark.Position}); err == nil {
+				_, err = output.Write(buffer)
+			}
+		}
+		written = 0
+	}
+	return err
+}
+
+// Reader reads one backup.
+type Reader struct {
+	Header
+	input *bufio.Reader
+}
+
+// NewReader reads the header of the backup in input.
+func NewReader(input io.Reader) (*Reader, error) {
+	r := &Reader{input: bufio.NewReader(input)}
+	return r, classifyError(r.readHeader())
+}
+
+// classifyError wraps ErrInvalid around the errors that the content causes, as opposed to the transport.
+func classifyError(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: it is truncated: %w", ErrInvalid, err)
+	}
+	if errors.Is(err, codec.ErrCorrupt) || errors.Is(err, codec.ErrMalformed) || errors.Is(err, codec.ErrNewerFormat) {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return err
+}
+
+func (r *Reader) readHeader() error {
+	prefix, err := r.input.Peek(len(magic))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if string(prefix) != magic {
+		return fmt.Errorf("%w: it starts with %q, so `realmlog backup` did not write it", ErrInvalid, prefix)
+	}
+	_, _ = r.input.Discard(len(magic))
+	frame, err := codec.ReadFrame(r.input, nil, maxHeaderBytes)
+	if err != nil {
+		return err
+	}
+	payload, err := codec.DecodeEnvelope(frame, formatVersion)
+	if err != nil {
+		return err
+	}
+	reader := codec.NewReader(payload)
+	r.After = api.Position(reader.Uvarint())
+	if r.Manifest, err = machine.DecodeManifest(reader.Bytes()); err != nil {
+		return err
+	}
+	if r.After >= r.Manifest.OwnMark.Position {
+		reader.Fail()
+	}
+	return reader.Finish()
+}
+
+// VisitFunc receives one encoded block of the log with the given index in
+// Manifest.Marks. The parameter raw is valid during the call only.
+type VisitFunc func(logIndex int, raw []byte, header eventlog.Header) error
+
+// ReadBlocks passes every block to visit, which may be nil. It returns nil only
+// if the checksums match, the blocks of each log link up to its mark, and nothing follows.
+func (r *Reader) ReadBlocks(visit VisitFunc) error {
+	var raw []byte
+	end := event.Mark{Position: r.After}
+	for logIndex, mark := range r.Manifest.Marks() {
+		for isHashKnown := end.Position == 0; end != mark; isHashKnown = true {
+			header, err := r.readBlock(&raw)
+			if err != nil {
+				return classifyError(fmt.Errorf("log %d after position %d: %w", logIndex, end.Position, err))
+			}
+			if header.Previous.Position != end.Position || isHashKnown && header.Previous != end || header.End.Position > mark.Position {
+				return fmt.Errorf("%w: block %v of log %d does not lead from %v to %v", ErrInvalid, header.Range(), logIndex, end, mark)
+			}
+			if end = header.End; visit == nil {
+				continue
+			}
+			if err := visit(logIndex, raw, header); err != nil {
+				return err
+			}
+		}
+		end = event.Mark{}
+	}
+	_, err := r.input.ReadByte()
+	if err == nil {
+		return fmt.Errorf("%w: data follows the last block", ErrInvalid)
+	} else if !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+// readBlock reads the next block into raw, whose memory it reuses.
+func (r *Reader) readBlock(raw *[]byte) (eventlog.Header, error) {
+	prefix, err := r.input.Peek(eventlog.PeekLength(nil))
+	if err != nil {
+		return eventlog.Header{}, err
+	}
+	length := eventlog.PeekLength(prefix)
+	*raw = slices.Grow((*raw)[:0], length)[:length]
+	if _, err := io.ReadFull(r.input, *raw); err != nil {
+		return eventlog.Header{}, err
+	}
+	return eventlog.ParseHeader(*raw)
+}
+
+// Check reads all of input and returns its header if it is an intact backup.
+func Check(input io.Reader) (Header, error) {
+	reader, err := NewReader(input)
+	if err == nil {
+		err = reader.ReadBlocks(nil)
+	}
+	return reader.Header, err
+}

@@ -1,0 +1,165 @@
+package machine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+)
+
+// The commands of this file depend on mirrored bytes, which applying an entry
+// must never read. So the proposer reads them, and the command carries the result.
+
+// openWholeOrigin returns the current history of origin, which this node must hold whole.
+func (v *View) openWholeOrigin(origin string) (*History, *storage.Log, error) {
+	history, err := v.findCurrentHistory(origin)
+	if err != nil {
+		return nil, nil, err
+	}
+	if _, isKnown := v.Origin(origin); !isKnown {
+		return nil, nil, newUnknownRealmError(origin)
+	}
+	found, err := v.openWholeHistory(history)
+	return history, found.log, err
+}
+
+// PlanFence returns the command that fences the mirror of origin at its
+// watermark and starts incarnation id. It is refused if the watermark moves first.
+func (v *View) PlanFence(origin, id string, now time.Time) ([]byte, api.Incarnation, error) {
+	history, log, err := v.openWholeOrigin(origin)
+	if err != nil {
+		return nil, api.Incarnation{}, err
+	}
+	fence, parentTime, err := planIncarnation(log, origin, history.Watermark, id, now)
+	return encodeFence(history.Origin, fence), api.Incarnation{Realm: origin, ID: id, ParentPosition: fence.Parent.Position, ParentTime: parentTime}, err
+}
+
+// PlanForkResolution returns the command that archives the forked mirror of
+// origin. An empty archive selects the default name.
+func (v *View) PlanForkResolution(origin, archive string) ([]byte, api.ForkResolution, error) {
+	history, log, err := v.openWholeOrigin(origin)
+	if err != nil {
+		return nil, api.ForkResolution{}, err
+	}
+	if history.Fork == "" {
+		return nil, api.ForkResolution{}, api.Errorf(api.CodeFailedPrecondition, "the mirror of realm %q has not forked", origin)
+	}
+	archive = cmp.Or(archive, fmt.Sprintf("%.52s-fork-%d", origin, history.Number+1))
+	if err := v.state.checkArchiveName(v.machine.realm, archive); err != nil {
+		return nil, api.ForkResolution{}, err
+	}
+	if v.machine.isDeclared(archive) {
+		return nil, api.ForkResolution{}, api.Errorf(api.CodeFailedPrecondition, "archive name %q is the name of a configured mirror", archive)
+	}
+	base, err := findForkBase(history, log)
+	resolution := api.ForkResolution{Realm: origin, Archive: archive, ArchivePosition: history.Watermark.Position, SharedPosition: base.Position}
+	return encodeResolveFork(history.Origin, archive, base), resolution, err
+}
+
+// findForkBase returns the end of the prefix that the lineages say both sides of the fork share.
+func findForkBase(history *History, log *storage.Log) (event.Mark, error) {
+	if history.Watermark == history.Base {
+		// The lineages have misled an earlier resolution: a disk of the origin was also rolled back.
+		return event.Mark{}, nil
+	}
+	lineage, err := loadLineage(log, history.Realm, history.Watermark.Position)
+	if err != nil {
+		return event.Mark{}, err
+	}
+	base, err := log.MarkAt(min(findSharedEnd(lineage, history.ForkLineage), history.Watermark.Position))
+	if slices.ContainsFunc(history.ForkLineage, func(remote Incarnation) bool { return remote.Parent.Position == base.Position && remote.Parent != base }) {
+		return event.Mark{}, err
+	}
+	return base, err
+}
+
+// PlanWatermarks is EncodeWatermarks for a proposer that holds the marked
+// events. While a history only repeats its archive, the command says how far,
+// so that the merged order does not get those events a second time.
+func (v *View) PlanWatermarks(watermarks []Watermark) ([]byte, error) {
+	var failures error
+	planned := make([]Watermark, 0, len(watermarks))
+	for _, watermark := range watermarks {
+		history, err := v.findCurrentHistory(watermark.Origin)
+		if err == nil && history.Number > 0 && history.Watermark == history.Base {
+			watermark.shared, err = v.findSharedPrefix(history, watermark.Mark)
+		}
+		if failures = errors.Join(failures, err); err == nil {
+			planned = append(planned, watermark)
+		}
+	}
+	if len(planned) == 0 && failures != nil {
+		return nil, failures
+	}
+	return EncodeWatermarks(planned), nil
+}
+
+// findSharedPrefix returns the last append boundary up to mark at which history equals the latest archive.
+func (v *View) findSharedPrefix(history *History, mark event.Mark) (event.Mark, error) {
+	archive, err := v.openLastArchive(history.Realm)
+	if err != nil {
+		return event.Mark{}, err
+	}
+	log, err := v.machine.OpenHistory(history)
+	if err != nil {
+		return event.Mark{}, err
+	}
+	if !holdsMark(log, mark) {
+		return event.Mark{}, fmt.Errorf("%w: realm %s lacks %v", ErrMirrorBehind, history.Realm, mark)
+	}
+	sharedCount := sort.Search(int(min(mark.Position, archive.committed)), func(index int) bool {
+		current, currentErr := log.MarkAt(api.Position(index + 1))
+		archived, archiveErr := archive.log.MarkAt(api.Position(index + 1))
+		err = cmp.Or(err, currentErr, archiveErr)
+		return current != archived
+	})
+	if err != nil {
+		return event.Mark{}, err
+	}
+	return log.BoundaryAt(api.Position(sharedCount))
+}
+
+// PlanBackup returns the manifest of a backup, and its logs in the order of Manifest.Marks.
+func (v *View) PlanBackup(request api.BackupRequest) (Manifest, []*eventlog.Log, error) {
+	if request.Realm != "" {
+		return v.planLogBackup(request.Realm, request.Stale)
+	}
+	manifest, manifestErr := v.Manifest()
+	logs, openErr := v.OpenLogs()
+	eventLogs := make([]*eventlog.Log, len(logs))
+	for index, log := range logs {
+		eventLogs[index] = log.Events
+	}
+	return manifest, eventLogs, cmp.Or(manifestErr, openErr, v.CheckMirrorsWhole())
+}
+
+func (v *View) planLogBackup(name string, isStale bool) (Manifest, []*eventlog.Log, error) {
+	found, err := v.openSource(name)
+	if err != nil {
+		return Manifest{}, nil, err
+	}
+	limit, err := found.resolveLimit(isStale)
+	if isStale && name == v.machine.realm {
+		// This salvages a node whose Raft state is lost or behind its log.
+		limit = found.log.End()
+	}
+	var mark event.Mark
+	if limit > 0 {
+		mark, err = found.log.BoundaryAt(limit)
+	}
+	if err != nil {
+		return Manifest{}, nil, err
+	}
+	if mark.Position == 0 {
+		return Manifest{}, nil, api.Errorf(api.CodeFailedPrecondition, "this node has no events of realm %q to back up", name)
+	}
+	last, err := readEvent(found.log, mark.Position)
+	return NewManifest(found.realm, mark, last.Time), []*eventlog.Log{found.log.EventLog()}, err
+}

@@ -1,0 +1,134 @@
+package machine
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+)
+
+// Staging writes a backup into the logs of a Machine whose realm is not
+// founded. Nothing is readable until consensus installs the resulting manifest.
+type Staging struct {
+	machine  *Machine
+	manifest Manifest
+	logs     []Log
+}
+
+// StartStaging prepares the logs for the backup that manifest describes. Blocks
+// that an earlier Staging wrote are kept as far as they match.
+func (m *Machine) StartStaging(manifest Manifest) (*Staging, error) {
+	if manifest.Realm != m.realm {
+		return nil, api.Errorf(api.CodeFailedPrecondition, "the backup is of realm %q, but this node belongs to realm %q", manifest.Realm, m.realm)
+	}
+	s := &Staging{machine: m, manifest: manifest}
+	return s, s.runStep(func() (err error) {
+		s.logs, err = m.openLogs(&manifest.state)
+		for _, log := range s.logs {
+			if damaged := log.Events.Damaged(); len(damaged) > 0 {
+				err = errors.Join(err, log.Writable().Truncate(damaged[0].First-1))
+			}
+		}
+		return err
+	})
+}
+
+// endStaging makes every later step of a Staging fail, because consensus now writes the logs.
+func (m *Machine) endStaging() {
+	m.stagingMutex.Lock()
+	defer m.stagingMutex.Unlock()
+	m.isFounded = true
+}
+
+func (s *Staging) runStep(step func() error) error {
+	s.machine.stagingMutex.Lock()
+	defer s.machine.stagingMutex.Unlock()
+	if s.machine.isFounded {
+		return api.Errorf(api.CodeFailedPrecondition, "realm %q is already founded", s.machine.realm)
+	}
+	return step()
+}
+
+func holdsMark(log WritableLog, mark event.Mark) bool {
+	local, err := log.MarkAt(mark.Position)
+	return err == nil && local == mark
+}
+
+// AddBlock adds the next block of the log with the given index in Manifest.Marks, and verifies its chain hash.
+func (s *Staging) AddBlock(logIndex int, raw []byte, header eventlog.Header) error {
+	log := s.logs[logIndex].Writable()
+	return s.runStep(func() error {
+		if holdsMark(log, header.End) {
+			return nil
+		}
+		if !holdsMark(log, header.Previous) {
+			mismatch := api.Errorf(api.CodeUnavailable, "the backup continues from position %d of events that this node has not staged; repeat the restore", header.Previous.Position)
+			return errors.Join(mismatch, log.Truncate(0))
+		}
+		if err := truncateIfLonger(log, header.Previous.Position); err != nil {
+			return err
+		}
+		return log.AppendBlock(raw, true)
+	})
+}
+
+func truncateIfLonger(log WritableLog, end api.Position) error {
+	if log.End() > end {
+		return log.Truncate(end)
+	}
+	return nil
+}
+
+// Finish makes the logs durable and returns the manifest with which to found the
+// realm as incarnation id. If isFenced, the backup must end with the
+// RealmRestored event of id; otherwise Finish appends that event.
+func (s *Staging) Finish(id string, isFenced bool, now time.Time) (manifest Manifest, incarnation api.Incarnation, err error) {
+	err = s.runStep(func() error {
+		for _, log := range s.logs {
+			if err := truncateIfLonger(log.Writable(), log.Committed); err != nil {
+				return err
+			}
+		}
+		if !isFenced {
+			if err := s.startIncarnation(id, now); err != nil {
+				return err
+			}
+		}
+		for _, log := range s.logs {
+			if _, err := log.Events.Sync(); err != nil {
+				return err
+			}
+		}
+		manifest, incarnation, err = s.describeResult(id)
+		return err
+	})
+	return manifest, incarnation, err
+}
+
+func (s *Staging) startIncarnation(id string, now time.Time) error {
+	start, _, err := planIncarnation(s.machine.own, s.machine.realm, s.manifest.OwnMark, id, now)
+	if err != nil {
+		return err
+	}
+	return appendRestoredEvent(s.machine.own, s.machine.realm, start)
+}
+
+func (s *Staging) describeResult(id string) (Manifest, api.Incarnation, error) {
+	own, manifest := s.machine.own, s.manifest
+	last, err := readEvent(own, own.End())
+	if err != nil {
+		return manifest, api.Incarnation{}, err
+	}
+	if last.ID != id || last.Type != realmRestoredType || last.Stream != manifest.Realm+realmStreamSuffix {
+		return manifest, api.Incarnation{}, api.Errorf(api.CodeFailedPrecondition,
+			"the backup does not end with the start of incarnation %.80q; another restore may have fenced the mirror since", id)
+	}
+	parent, err := readEvent(own, last.Position-1)
+	if err == nil {
+		manifest.OwnMark, err = own.MarkAt(last.Position)
+	}
+	manifest.state.ownEnd, manifest.state.commitTime, manifest.state.fullNodes = last.Position, last.Time, nil
+	return manifest, api.Incarnation{Realm: manifest.Realm, ID: id, ParentPosition: parent.Position, ParentTime: parent.Time}, err
+}

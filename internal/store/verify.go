@@ -1,0 +1,54 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/machine"
+)
+
+// Verify implements api.Maintenance. It needs no majority.
+func (s *Store) Verify(ctx context.Context) (api.VerifyReport, error) {
+	report := api.VerifyReport{Node: s.config.Node, Problems: []string{}}
+	if !s.verifyMutex.TryLock() {
+		return report, api.Errorf(api.CodeOverloaded, "node %s is already being verified", s.config.Node)
+	}
+	defer s.verifyMutex.Unlock()
+	if status := s.consensus.Status(); !status.Confirmed || status.Damaged {
+		report.Problems = append(report.Problems, "the node is not confirmed by its realm: "+status.Detail)
+	}
+	view, repairedBefore := s.machine.View(), s.RepairedRanges()
+	logs, _ := view.OpenLogs() // CheckMirrorsWhole reports a mirror that cannot be opened.
+	for _, log := range logs {
+		logReport, err := s.verifyLog(ctx, view, log)
+		if report.Logs = append(report.Logs, logReport); err != nil {
+			report.Problems = append(report.Problems, fmt.Sprintf("log %s: %v", log.Name, err))
+		}
+	}
+	if err := s.retryWhileBlocked(ctx, s.config.ReadTimeout, view.CheckMirrorsWhole); err != nil {
+		report.Problems = append(report.Problems, err.Error())
+	}
+	report.RepairedRanges = s.RepairedRanges() - repairedBefore
+	return report, s.convertError(ctx, ctx.Err())
+}
+
+func (s *Store) verifyLog(ctx context.Context, view *machine.View, log machine.Log) (api.LogReport, error) {
+	// The repair precedes the scrub, which needs intact blocks to rebuild an index.
+	err := cmp.Or(log.Events.VerifyChain(ctx), s.repairLog(ctx, log), scrubLog(ctx, log, 0))
+	position := log.Committed
+	if log.History != nil {
+		position, _ = view.ReadablePosition(log.Name)
+	}
+	mark, markErr := log.Events.MarkAt(position)
+	result := s.compareWithPeers(ctx, log, position)
+	if len(result.conflicting) > 0 {
+		err = cmp.Or(err, fmt.Errorf("peers have other chain hashes: %v", result.conflicting))
+	}
+	return api.LogReport{
+		Name: log.Name, Position: position, Hash: hex.EncodeToString(mark.Hash[:]),
+		AgreeingPeers: append([]string{}, result.agreeing...),
+	}, cmp.Or(err, markErr)
+}
