@@ -1,7 +1,7 @@
 package eventlog
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"hash"
 
@@ -182,7 +182,7 @@ func (l *Log) writeBlocks(t *transaction) error {
 		_, err := file.WriteAt(t.encoded, next.activeBytes)
 		if err != nil {
 			// Open must not find a block of a refused append.
-			return errors.Join(err, l.recordFailure(file.Truncate(next.activeBytes)))
+			return cmp.Or(l.recordFailure(file.Truncate(next.activeBytes)), err)
 		}
 		return nil
 	})

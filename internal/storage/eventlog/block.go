@@ -219,6 +219,20 @@ func (b *Block) appendRow(view *row) {
 	b.rowEnds = append(b.rowEnds, uint32(len(b.rows)))
 }
 
+func (b *Block) hasColumns(columns Columns) bool { return (columns|Headers)&^b.columns == 0 }
+
+// copySelected returns a copy of the selected rows, without their positions.
+func (b *Block) copySelected(selected *selection) (result Block) {
+	var view row
+	for index := range b.Len() {
+		if selected.includes(index) {
+			b.readRow(index, &view)
+			result.appendRow(&view)
+		}
+	}
+	return result
+}
+
 // isFullAt reports whether the first count events are enough to seal the block.
 func (b *Block) isFullAt(count int) bool {
 	return count >= blockEvents || b.findRowOffset(count) >= blockRowBytes

@@ -16,6 +16,7 @@ type columnSet struct {
 	// version are stored once, and later events refer to the run by its index.
 	runNames    [blockEvents][]byte
 	runVersions [blockEvents]int64
+	runIndexes  [blockEvents]uint16
 }
 
 // releaseReferences keeps a pooled columnSet from retaining blocks.
@@ -27,10 +28,9 @@ func (c *columnSet) releaseReferences(count int) {
 
 type sectionEncoder struct {
 	columnSet
-	compressor
-	text       textEncoder
-	runIndexes map[string]int
-	plain      []byte
+	textEncoder
+	runByStream map[string]int
+	plain       []byte
 }
 
 var sectionEncoders pool[sectionEncoder]
@@ -49,9 +49,9 @@ func encodeSections(buffer []byte, block *Block, startIndex int) []byte {
 	}
 	e.plain = e.appendHeaders(e.plain[:0], count)
 	buffer = e.appendSection(buffer, e.plain)
-	e.plain = e.text.appendColumn(e.plain[:0], e.ids[:count])
+	e.plain = e.appendColumn(e.plain[:0], e.ids[:count], nil)
 	buffer = e.appendSection(buffer, e.plain)
-	e.plain = e.text.appendColumn(e.text.appendColumn(e.plain[:0], e.metadata[:count]), e.data[:count])
+	e.plain = e.appendColumn(e.appendColumn(e.plain[:0], e.metadata[:count], e.runIndexes[:]), e.data[:count], e.runIndexes[:])
 	return e.appendSection(buffer, e.plain)
 }
 
@@ -61,47 +61,49 @@ func (e *sectionEncoder) appendHeaders(buffer []byte, count int) []byte {
 	for _, micros := range e.micros[:count] {
 		buffer, previous = binary.AppendUvarint(buffer, uint64(micros-previous)), micros
 	}
-	return e.text.appendColumn(e.appendStreams(buffer, count), e.types[:count])
+	return e.appendColumn(e.appendStreams(buffer, count), e.types[:count], nil)
 }
 
 func (e *sectionEncoder) appendStreams(buffer []byte, count int) []byte {
-	if e.runIndexes == nil {
-		e.runIndexes = map[string]int{}
+	if e.runByStream == nil {
+		e.runByStream = map[string]int{}
 	}
-	defer clear(e.runIndexes)
+	defer clear(e.runByStream)
 	var firstVersions [blockEvents]int64
 	runCount := 0
 	for index, stream := range e.streams[:count] {
-		runIndex, found := e.runIndexes[viewString(stream)]
+		runIndex, found := e.runByStream[viewString(stream)]
 		if found && e.runVersions[runIndex]+1 == e.versions[index] {
 			buffer = binary.AppendUvarint(buffer, uint64(runIndex+1))
 		} else {
 			buffer, runIndex = append(buffer, 0), runCount
-			e.runIndexes[viewString(stream)], e.runNames[runIndex], firstVersions[runIndex] = runIndex, stream, e.versions[index]
+			e.runByStream[viewString(stream)], e.runNames[runIndex], firstVersions[runIndex] = runIndex, stream, e.versions[index]
 			runCount++
 		}
-		e.runVersions[runIndex] = e.versions[index]
+		e.runIndexes[index], e.runVersions[runIndex] = uint16(runIndex), e.versions[index]
 	}
 	for _, version := range firstVersions[:runCount] {
 		buffer = binary.AppendUvarint(buffer, uint64(version))
 	}
-	return e.text.appendColumn(buffer, e.runNames[:runCount])
+	return e.appendColumn(buffer, e.runNames[:runCount], nil)
 }
 
 type sectionDecoder struct {
 	columnSet
 	compressor
-	text textDecoder
+	text     textDecoder
+	selected *selection
 }
 
 var sectionDecoders pool[sectionDecoder]
 
-// decodeSections replaces the rows of block by block.columns of the count events in data.
-func decodeSections(block *Block, data []byte, count int) error {
+// decodeSections replaces the rows of block by block.columns of the selected ones of the count events in data.
+func decodeSections(block *Block, data []byte, count int, selected *selection) error {
 	d := sectionDecoders.get()
 	defer sectionDecoders.put(d)
 	defer d.releaseReferences(count)
 	d.text.reset()
+	d.selected = selected
 	reader := codec.NewReader(data)
 	for _, column := range []Columns{Headers, IDs, Payloads} {
 		if input := readSection(reader); block.columns&column != 0 {
@@ -131,51 +133,62 @@ func (d *sectionDecoder) decodeSection(input section, column Columns, count int)
 			d.micros[index] = micros
 		}
 		d.readStreams(reader, count)
-		d.text.readColumn(reader, d.types[:count])
+		d.text.readColumn(reader, textColumn{d.types[:count], nil, d.selected})
 	case IDs:
-		d.text.readColumn(reader, d.ids[:count])
+		d.text.readColumn(reader, textColumn{d.ids[:count], nil, d.selected})
 	default:
-		d.text.readColumn(reader, d.metadata[:count])
-		d.text.readColumn(reader, d.data[:count])
+		d.text.readColumn(reader, textColumn{d.metadata[:count], d.runIndexes[:], d.selected})
+		d.text.readColumn(reader, textColumn{d.data[:count], d.runIndexes[:], d.selected})
 	}
 	return reader.Finish()
 }
 
 func (d *sectionDecoder) readStreams(reader *codec.Reader, count int) {
-	var runIndexes [blockEvents]uint16
+	var selectedRuns selection
 	var runCount uint16
 	for index := range count {
 		switch reference := reader.Uvarint(); {
 		case reference == 0:
-			runIndexes[index] = runCount
+			d.runIndexes[index] = runCount
 			runCount++
 		case reference <= uint64(runCount):
-			runIndexes[index] = uint16(reference - 1)
+			d.runIndexes[index] = uint16(reference - 1)
 		default:
 			reader.Fail()
+			return
+		}
+		if d.selected.includes(index) {
+			selectedRuns[d.runIndexes[index]] = true
 		}
 	}
 	for runIndex := range runCount {
 		d.runVersions[runIndex] = int64(reader.Uvarint())
 	}
-	d.text.readColumn(reader, d.runNames[:runCount])
-	for index, runIndex := range runIndexes[:count] {
+	d.text.readColumn(reader, textColumn{d.runNames[:runCount], nil, &selectedRuns})
+	for index, runIndex := range d.runIndexes[:count] {
 		d.streams[index], d.versions[index] = d.runNames[runIndex], d.runVersions[runIndex]
 		d.runVersions[runIndex]++
 	}
 }
 
 func (d *sectionDecoder) assembleRows(block *Block, count int) error {
-	totalBytes := count * rowHeaderBytes
+	var totalBytes, rowCount int
 	for index := range count {
-		totalBytes += len(d.streams[index]) + len(d.types[index]) + len(d.ids[index]) + len(d.metadata[index]) + len(d.data[index])
+		if !d.selected.includes(index) {
+			continue
+		}
+		rowCount++
+		totalBytes += rowHeaderBytes + len(d.streams[index]) + len(d.types[index]) + len(d.ids[index]) + len(d.metadata[index]) + len(d.data[index])
 	}
 	if totalBytes > maxBlockRowBytes {
 		return codec.ErrMalformed
 	}
-	block.rows, block.rowEnds = slices.Grow(block.rows[:0], totalBytes), slices.Grow(block.rowEnds[:0], count)
+	block.rows, block.rowEnds = slices.Grow(block.rows[:0], totalBytes), slices.Grow(block.rowEnds[:0], rowCount)
 	var view row
 	for index := range count {
+		if !d.selected.includes(index) {
+			continue
+		}
 		view.flags, view.micros, view.version = d.flags[index], d.micros[index], d.versions[index]
 		view.stream, view.eventType, view.id = d.streams[index], d.types[index], d.ids[index]
 		view.metadata, view.data = d.metadata[index], d.data[index]

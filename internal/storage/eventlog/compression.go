@@ -40,19 +40,23 @@ func requireCodec[T any](value T, err error) T {
 	return value
 }
 
-// appendSection appends the length of plain, then plain or its zstd frame, whichever is shorter.
-func (c *compressor) appendSection(buffer, plain []byte) []byte {
-	stored := plain
-	if len(plain) >= minCompressibleBytes {
-		if c.encoder == nil {
-			c.encoder = requireCodec(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-				zstd.WithEncoderCRC(false), zstd.WithWindowSize(blockRowBytes), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true)))
-		}
-		if c.scratch = c.encoder.EncodeAll(plain, c.scratch[:0]); len(c.scratch) < len(plain) {
-			stored = c.scratch
-		}
+// compress returns plain or its zstd frame, whichever is shorter. The result is valid until the next call.
+func (c *compressor) compress(plain []byte) []byte {
+	if len(plain) < minCompressibleBytes {
+		return plain
 	}
-	return codec.AppendBytes(binary.AppendUvarint(buffer, uint64(len(plain))), stored)
+	if c.encoder == nil {
+		c.encoder = requireCodec(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithWindowSize(blockRowBytes), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true)))
+	}
+	if c.scratch = c.encoder.EncodeAll(plain, c.scratch[:0]); len(c.scratch) < len(plain) {
+		return c.scratch
+	}
+	return plain
+}
+
+func (c *compressor) appendSection(buffer, plain []byte) []byte {
+	return codec.AppendBytes(binary.AppendUvarint(buffer, uint64(len(plain))), c.compress(plain))
 }
 
 // section is the stored form of one group of columns.

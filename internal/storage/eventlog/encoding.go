@@ -107,8 +107,13 @@ func (h Header) Range() Range { return Range{First: h.Previous.Position + 1, Las
 
 // decodeInto replaces the content of block, reusing its memory.
 func (h Header) decodeInto(block *Block, columns Columns) error {
+	return h.decodeSelected(block, columns, nil)
+}
+
+// decodeSelected is decodeInto for some events. Their rows are adjacent, so block reports wrong positions.
+func (h Header) decodeSelected(block *Block, columns Columns, selected *selection) error {
 	block.previous, block.columns = h.Previous, columns|Headers
-	if err := decodeSections(block, h.sections, int(h.End.Position-h.Previous.Position)); err != nil {
+	if err := decodeSections(block, h.sections, int(h.End.Position-h.Previous.Position), selected); err != nil {
 		return fmt.Errorf("%w: block %v: %w", codec.ErrCorrupt, h.Range(), err)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
@@ -123,6 +124,10 @@ func (l *Log) publishState(next *state) {
 func (l *Log) recordFailure(err error) error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		// Callers retry after ENOSPC, so a permanent failure must not wrap it.
+		err = errors.New(err.Error())
 	}
 	failure := fmt.Errorf("event log %s is not writable: %w", l.directory, err)
 	l.failure.CompareAndSwap(nil, &failure)

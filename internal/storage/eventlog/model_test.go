@@ -118,6 +118,26 @@ func (m *logModel) SeekPosition(t *rapid.T) {
 	require.Equal(t, readMark(t, m.log, position), boundary)
 }
 
+func (m *logModel) ReadSubset(t *rapid.T) {
+	var positions []api.Position
+	expected := []api.Event{}
+	for index, stride := int(m.drawPosition(t)), rapid.IntRange(1, 700).Draw(t, "stride"); index < len(m.events); index += stride {
+		positions, expected = append(positions, m.events[index].Position), append(expected, m.events[index])
+	}
+	actual := make([]api.Event, len(positions))
+	for offset := 0; offset < len(positions); {
+		require.NoError(t, m.log.VisitBlock(positions[offset], eventlog.IDs, func(block *eventlog.Block) {
+			index, source := int(positions[offset]-block.First()), expected[offset]
+			require.Equal(t, []any{source.Stream, source.Type, source.ID, source.Version, source.Seal},
+				[]any{block.Stream(index), block.Type(index), block.ID(index), block.Version(index), block.Seal(index)})
+		}))
+		count, err := m.log.ReadSparse(positions[offset:], actual[offset:])
+		require.NoError(t, err)
+		offset += count
+	}
+	require.Equal(t, expected, actual)
+}
+
 func (m *logModel) Check(t *rapid.T) {
 	require.EqualValues(t, len(m.events), m.log.End())
 	require.Empty(t, eventlogtest.FindDamage(t, m.log))

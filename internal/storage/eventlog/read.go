@@ -31,32 +31,99 @@ func (s *state) checkPosition(position api.Position) error {
 	return nil
 }
 
-func (l *Log) readBlock(current *state, position api.Position, columns Columns) (*Block, error) {
+// findBlock returns the block that holds position if it is in memory, with any
+// columns, and otherwise a block with no columns. It also locates a sealed block.
+func (l *Log) findBlock(current *state, position api.Position) (*Block, extent, error) {
 	if err := current.checkPosition(position); err != nil {
-		return nil, err
+		return nil, extent{}, err
 	}
 	if position > current.sealedEnd() {
-		return &current.tail, nil
+		return &current.tail, extent{}, nil
 	}
 	extents, err := l.locateBlocks(current, position)
 	if err != nil {
-		return nil, err
+		return nil, extent{}, err
 	}
 	if entry := l.cache.get(cacheKey{generation: current.generation, first: extents[0].First}); entry != nil {
-		if entry.block.columns&columns == columns {
-			return entry.block, nil
-		}
-		columns |= entry.block.columns
+		return entry.block, extents[0], nil
+	}
+	return &Block{}, extents[0], nil
+}
+
+func (l *Log) decodeExtent(current *state, location extent, block *Block, columns Columns, selected *selection) error {
+	return l.useHeader(current, location, func(header Header) error {
+		return l.recordDamage(header.Range(), header.decodeSelected(block, columns, selected))
+	})
+}
+
+func (l *Log) readBlock(current *state, position api.Position, columns Columns) (*Block, error) {
+	cached, location, err := l.findBlock(current, position)
+	if err != nil || cached.hasColumns(columns) {
+		return cached, err
 	}
 	block := new(Block)
-	err = l.useHeader(current, extents[0], func(header Header) error {
-		return l.recordDamage(header.Range(), header.decodeInto(block, columns))
-	})
-	if err != nil {
+	if err := l.decodeExtent(current, location, block, columns|cached.columns, nil); err != nil {
 		return nil, err
 	}
 	l.cache.putBlock(current.generation, block)
 	return block, nil
+}
+
+// VisitBlock is ReadBlock for a scan: it neither allocates a block nor adds one
+// to the cache. The block and its strings are valid only during the call of visit.
+func (l *Log) VisitBlock(position api.Position, columns Columns, visit func(*Block)) error {
+	l.layoutMutex.RLock()
+	current := l.state.Load()
+	block, location, err := l.findBlock(current, position)
+	if err == nil && !block.hasColumns(columns) {
+		block = scratchBlocks.get()
+		defer scratchBlocks.put(block)
+		err = l.decodeExtent(current, location, block, columns, nil)
+	}
+	l.layoutMutex.RUnlock()
+	if err == nil {
+		visit(block)
+	}
+	return err
+}
+
+// ReadSparse reads the events at the leading positions that lie in one block, and
+// returns their count. positions must be strictly ascending, and events at least
+// as long. It decodes only those events, into memory that holds nothing else.
+func (l *Log) ReadSparse(positions []api.Position, events []api.Event) (int, error) {
+	if len(positions) == 0 {
+		return 0, nil
+	}
+	l.layoutMutex.RLock()
+	defer l.layoutMutex.RUnlock()
+	current := l.state.Load()
+	cached, location, err := l.findBlock(current, positions[0])
+	if err != nil {
+		return 0, err
+	}
+	var result Block
+	if cached.hasColumns(AllColumns) {
+		result = cached.copySelected(selectPositions(positions, Range{cached.First(), cached.Last()}))
+	} else if err := l.decodeExtent(current, location, &result, AllColumns, selectPositions(positions, location.Range)); err != nil {
+		return 0, err
+	}
+	for index := range result.Len() {
+		events[index] = result.Event(index)
+		events[index].Position = positions[index]
+	}
+	return result.Len(), nil
+}
+
+// selectPositions selects the leading, strictly ascending positions that lie in block.
+func selectPositions(positions []api.Position, block Range) *selection {
+	selected, lowest := new(selection), block.First
+	for _, position := range positions {
+		if position < lowest || position > block.Last {
+			break
+		}
+		selected[position-block.First], lowest = true, position+1
+	}
+	return selected
 }
 
 // locateBlocks returns the extents from the sealed block that holds position to the end of its segment.

@@ -3,6 +3,7 @@ package eventlog
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/kolvana/realmlog/internal/codec"
@@ -14,6 +15,8 @@ const (
 	textPlain = iota
 	// textUUID is a marker per value, 16 bytes for each lower-case UUID, then a column of the other values.
 	textUUID
+	// textTemplates is a count of templates, the template of each value if there are several, then each template.
+	textTemplates
 )
 
 const (
@@ -62,9 +65,12 @@ func appendUUIDText(buffer, packed []byte) []byte {
 
 // textEncoder encodes columns of at most blockEvents byte strings.
 type textEncoder struct {
+	templateEncoder
+	compressor
 }
 
-func (e *textEncoder) appendColumn(buffer []byte, values [][]byte) []byte {
+// appendColumn appends values. runIndexes identifies the stream of each, or is nil.
+func (e *textEncoder) appendColumn(buffer []byte, values [][]byte, runIndexes []uint16) []byte {
 	start := len(buffer)
 	buffer = append(append(buffer, textUUID), make([]byte, len(values))...)
 	uuidCount := 0
@@ -76,7 +82,7 @@ func (e *textEncoder) appendColumn(buffer []byte, values [][]byte) []byte {
 		}
 	}
 	if uuidCount == 0 {
-		return e.appendGeneral(buffer[:start], values)
+		return e.appendGeneral(buffer[:start], values, runIndexes)
 	}
 	others := make([][]byte, 0, len(values)-uuidCount)
 	for index, value := range values {
@@ -84,14 +90,30 @@ func (e *textEncoder) appendColumn(buffer []byte, values [][]byte) []byte {
 			others = append(others, value)
 		}
 	}
-	return e.appendGeneral(buffer, others)
+	return e.appendGeneral(buffer, others, nil)
 }
 
-func (e *textEncoder) appendGeneral(buffer []byte, values [][]byte) []byte {
-	return appendPlain(append(buffer, textPlain), values)
+func (e *textEncoder) appendGeneral(buffer []byte, values [][]byte, runIndexes []uint16) []byte {
+	if len(values) < minTemplateValues || !e.assignTemplates(values) {
+		return appendPlain(buffer, values)
+	}
+	start := len(buffer)
+	buffer = e.appendTemplates(append(buffer, textTemplates), runIndexes)
+	// Bit packing loses to zstd where long values repeat. A trial is worth its time only if much could be saved.
+	const maxBytesWithoutTrial = 24
+	end := len(buffer)
+	if end-start <= len(values[0])+maxBytesWithoutTrial*len(values) {
+		return buffer
+	}
+	buffer = appendPlain(buffer, values)
+	if len(e.compress(buffer[start:end])) <= len(e.compress(buffer[end:])) {
+		return buffer[:end]
+	}
+	return append(buffer[:start], buffer[end:]...)
 }
 
 func appendPlain(buffer []byte, values [][]byte) []byte {
+	buffer = append(buffer, textPlain)
 	for _, value := range values {
 		buffer = binary.AppendUvarint(buffer, uint64(len(value)))
 	}
@@ -101,57 +123,101 @@ func appendPlain(buffer []byte, values [][]byte) []byte {
 	return buffer
 }
 
+// selection marks the values to decode. nil selects all.
+type selection [blockEvents]bool
+
+func (s *selection) includes(index int) bool { return s == nil || s[index] }
+
+// textColumn is the destination of a decoded column.
+type textColumn struct {
+	values [][]byte
+	// runIndexes must be what the encoder was given.
+	runIndexes []uint16
+	selected   *selection
+}
+
 // textDecoder decodes what textEncoder wrote. Values are valid until reset.
 type textDecoder struct {
+	templateDecoder
 	arena []byte
 }
 
 func (d *textDecoder) reset() { d.arena = d.arena[:0] }
 
-// readColumn fills values, or fails reader.
-func (d *textDecoder) readColumn(reader *codec.Reader, values [][]byte) {
+// readColumn fills column, or fails reader.
+func (d *textDecoder) readColumn(reader *codec.Reader, column textColumn) {
 	if encoding := reader.Byte(); encoding != textUUID {
-		d.readGeneral(reader, encoding, values)
+		d.readGeneral(reader, encoding, column)
 		return
 	}
-	markers := reader.Raw(len(values))
-	for index, marker := range markers {
-		if marker != 0 {
-			d.arena = appendUUIDText(d.arena, reader.Raw(uuidBytes))
-			values[index] = d.arena[len(d.arena)-uuidTextBytes:]
-		}
-	}
+	markers := reader.Raw(len(column.values))
 	others := make([][]byte, bytes.Count(markers, []byte{0}))
-	d.readGeneral(reader, reader.Byte(), others)
-	fillUnmarked(values, markers, others)
-}
-
-// fillUnmarked assigns others, in order, to the values whose marker is 0.
-func fillUnmarked(values [][]byte, markers []byte, others [][]byte) {
+	packed := reader.Raw(uuidBytes * (len(markers) - len(others)))
+	if d.readGeneral(reader, reader.Byte(), textColumn{values: others}); reader.Err() != nil {
+		return
+	}
 	for index, marker := range markers {
 		if marker == 0 {
-			values[index], others = others[0], others[1:]
+			column.values[index], others = others[0], others[1:]
+			continue
 		}
+		if column.selected.includes(index) {
+			column.values[index] = d.extendArena(appendUUIDText(d.arena, packed[:uuidBytes]))
+		}
+		packed = packed[uuidBytes:]
 	}
 }
 
-func (d *textDecoder) readGeneral(reader *codec.Reader, encoding byte, values [][]byte) {
+// extendArena adopts the result of an append to d.arena and returns the appended bytes.
+func (d *textDecoder) extendArena(extended []byte) (value []byte) {
+	value, d.arena = extended[len(d.arena):], extended
+	return value
+}
+
+func (d *textDecoder) readGeneral(reader *codec.Reader, encoding byte, column textColumn) {
 	switch encoding {
 	case textPlain:
-		d.readPlain(reader, values)
+		d.readPlain(reader, column)
+	case textTemplates:
+		d.readTemplates(reader, column)
 	default:
 		reader.Fail()
 	}
 }
 
-func (d *textDecoder) readPlain(reader *codec.Reader, values [][]byte) {
+func (d *textDecoder) readPlain(reader *codec.Reader, column textColumn) {
 	var lengths [blockEvents]int
-	for index := range values {
+	for index := range column.values {
 		lengths[index] = reader.Count()
 	}
-	for index := range values {
-		start := len(d.arena)
-		d.arena = append(d.arena, reader.Raw(lengths[index])...)
-		values[index] = d.arena[start:]
+	for index := range column.values {
+		if value := reader.Raw(lengths[index]); column.selected.includes(index) {
+			column.values[index] = d.extendArena(append(d.arena, value...))
+		}
+	}
+}
+
+func (d *textDecoder) readTemplates(reader *codec.Reader, column textColumn) {
+	var storage [blockEvents]byte
+	templateCount, assignments := reader.Byte(), storage[:len(column.values)]
+	if templateCount != 1 {
+		if copy(assignments, reader.Raw(len(assignments))); slices.Max(storage[:]) >= templateCount {
+			reader.Fail()
+		}
+	}
+	for templateIndex := range int(templateCount) {
+		d.members.collectMembers(assignments, templateIndex, column.runIndexes)
+		d.readSlots(reader)
+		// Values without slots share one copy.
+		value := d.extendArena(append(d.arena, d.suffix...))
+		for member, index := range d.members.indexes {
+			if !column.selected.includes(int(index)) {
+				continue
+			}
+			if len(d.slots) > 0 {
+				value = d.extendArena(d.appendValue(d.arena, member))
+			}
+			column.values[index] = value
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -51,7 +52,16 @@ func GenerateBinaryEvents(seed uint64, count, dataBytes int) []api.Event {
 
 // OpenLog opens a log with small segments and no cache, and appends events in batches.
 func OpenLog(t require.TestingT, fs vfs.FS, events ...api.Event) *eventlog.Log {
-	log, err := eventlog.Open(fs, Directory, eventlog.Options{SegmentBytes: 40 << 10, Cache: eventlog.NewCache(0)})
+	return openFilledLog(t, fs, Directory, 40<<10, events)
+}
+
+// OpenDiskLog is OpenLog in a temporary directory, with segments of the default size.
+func OpenDiskLog(t testing.TB, events ...api.Event) *eventlog.Log {
+	return openFilledLog(t, &vfs.OS{}, t.TempDir(), 0, events)
+}
+
+func openFilledLog(t require.TestingT, fs vfs.FS, directory string, segmentBytes int64, events []api.Event) *eventlog.Log {
+	log, err := eventlog.Open(fs, directory, eventlog.Options{SegmentBytes: segmentBytes, Cache: eventlog.NewCache(0)})
 	require.NoError(t, err)
 	for batch := range slices.Chunk(events, 100) {
 		require.NoError(t, log.Append(batch))

@@ -1,0 +1,269 @@
+package eventlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/kolvana/realmlog/internal/codec"
+)
+
+const (
+	minTemplateValues     = 4
+	maxTemplateValueBytes = 2048
+	// maxSlotDigits is the longest number. A longer run of digits takes several slots.
+	maxSlotDigits = 8
+	// slotMarker stands for a slot in a template's key. It cannot occur elsewhere, because it is a digit.
+	slotMarker = '0'
+	// A numeral is a number shifted left by digitCountBits, plus its count of digits minus 1.
+	digitCountBits = 3
+	digitCountMask = 1<<digitCountBits - 1
+)
+
+// A slot starts with a byte: the width from 1 to maxSlotDigits to which its numbers are padded with zeros, or one of these.
+const (
+	slotsEnd = 0
+	// slotNumerals is for a slot with inconsistent padding. It stores numerals instead of numbers.
+	slotNumerals = maxSlotDigits + 1
+)
+
+// template is the text that values have in common apart from decimal numbers.
+//
+// Events of one type are mostly the same keys around different numbers. A
+// general compressor pays for a match between any two numbers and codes their
+// digits one by one. Here the text is stored once per block and each number
+// position, a slot, becomes a bit-packed column. This needs no knowledge of
+// JSON, and reproduces any bytes exactly.
+type template struct {
+	// literals has the text before each slot and after the last.
+	literals [][]byte
+	// numerals has a row of slots for each value.
+	numerals []uint32
+}
+
+func isDigit(character byte) bool { return character-'0' <= 9 }
+
+// parseNumeral parses the leading digits of text, of which there may be none.
+func parseNumeral(text []byte) (numeral uint32, digitCount int) {
+	var word uint64
+	if len(text) >= maxSlotDigits {
+		word = binary.LittleEndian.Uint64(text)
+	} else {
+		for index, character := range text {
+			word |= uint64(character) << (8 * index)
+		}
+	}
+	// Each byte of word becomes its digit's value. A byte above 9 sets its high bit in nonDigits.
+	word ^= 0x3030303030303030
+	nonDigits := (word + 0x7676767676767676 | word) & 0x8080808080808080
+	digitCount = bits.TrailingZeros64(nonDigits) / 8
+	// Combine adjacent digits into groups of 2, 4 and 8.
+	word <<= 64 - 8*digitCount
+	word = (word*10 + word>>8) & 0x00ff00ff00ff00ff
+	word = (word*100 + word>>16) & 0x0000ffff0000ffff
+	return uint32(word*10000+word>>32)<<digitCountBits | uint32(digitCount-1), digitCount
+}
+
+// appendPadded appends number, which is below 10^8, with leading zeros up to width digits.
+func appendPadded(buffer []byte, number uint32, width int) []byte {
+	// Split into groups of 4, 2 and 1 digits, dividing all groups by one multiplication.
+	word := uint64(number/10000) | uint64(number%10000)<<32
+	high := word * 10486 >> 20 & 0x0000007f0000007f
+	word = high | (word-100*high)<<16
+	high = word * 103 >> 10 & 0x000f000f000f000f
+	word = high | (word-10*high)<<8
+	skippedDigits := min(bits.TrailingZeros64(word)/8, maxSlotDigits-width)
+	buffer = binary.LittleEndian.AppendUint64(buffer, (word|0x3030303030303030)>>(8*skippedDigits&63))
+	return buffer[:len(buffer)-skippedDigits]
+}
+
+func appendNumeral(buffer []byte, numeral uint32) []byte {
+	return appendPadded(buffer, numeral>>digitCountBits, int(numeral&digitCountMask)+1)
+}
+
+// addValue records the numerals of value if it matches t.
+func (t *template) addValue(value []byte) bool {
+	numerals, slotCount := t.numerals, len(t.literals)-1
+	for _, literal := range t.literals[:slotCount] {
+		if !bytes.HasPrefix(value, literal) {
+			return false
+		}
+		numeral, digitCount := parseNumeral(value[len(literal):])
+		if digitCount == 0 {
+			return false
+		}
+		numerals, value = append(numerals, numeral), value[len(literal)+digitCount:]
+	}
+	if !bytes.Equal(value, t.literals[slotCount]) {
+		return false
+	}
+	t.numerals = numerals
+	return true
+}
+
+// memberList has the values of a column that use one template.
+type memberList struct{ indexes, predecessors []int16 }
+
+// collectMembers fills m. runIndexes identifies each value's stream, or is nil.
+func (m *memberList) collectMembers(assignments []byte, templateIndex int, runIndexes []uint16) {
+	m.indexes, m.predecessors = m.indexes[:0], m.predecessors[:0]
+	var memberCounts [blockEvents]int16
+	for index, assigned := range assignments {
+		if int(assigned) != templateIndex {
+			continue
+		}
+		m.indexes = append(m.indexes, int16(index))
+		predecessor := int16(noPredecessor)
+		if runIndexes != nil {
+			predecessor, memberCounts[runIndexes[index]] = memberCounts[runIndexes[index]]-1, int16(len(m.indexes))
+		}
+		m.predecessors = append(m.predecessors, predecessor)
+	}
+}
+
+type templateEncoder struct {
+	templates   []template
+	indexByKey  map[string]byte
+	assignments []byte
+	members     memberList
+	text        []byte
+}
+
+// assignTemplates groups values by template. It returns false, early, if they do not share few templates.
+func (e *templateEncoder) assignTemplates(values [][]byte) bool {
+	e.templates, e.assignments, e.indexByKey = e.templates[:0], e.assignments[:0], map[string]byte{}
+	var current byte
+	for index, value := range values {
+		if maxTemplates := 8 + index/8; len(value) > maxTemplateValueBytes || len(e.templates) > maxTemplates {
+			return false
+		}
+		if index == 0 || !e.templates[current].addValue(value) {
+			if current = e.findTemplate(value); !e.templates[current].addValue(value) {
+				return false
+			}
+		}
+		e.assignments = append(e.assignments, current)
+	}
+	return len(values) >= minTemplateValues*len(e.templates)
+}
+
+// findTemplate returns the index of the template of value, which it creates if necessary.
+func (e *templateEncoder) findTemplate(value []byte) byte {
+	key := e.text[:0]
+	for offset := 0; offset < len(value); offset++ {
+		character := value[offset]
+		if isDigit(character) {
+			_, digitCount := parseNumeral(value[offset:])
+			character, offset = slotMarker, offset+digitCount-1
+		}
+		key = append(key, character)
+	}
+	e.text = key
+	index, found := e.indexByKey[string(key)]
+	if !found {
+		index = byte(len(e.templates))
+		e.templates, e.indexByKey[string(key)] = slices.Grow(e.templates, 1)[:index+1], index
+		e.templates[index] = template{bytes.Split(slices.Clone(key), []byte{slotMarker}), e.templates[index].numerals[:0]}
+	}
+	return index
+}
+
+// appendTemplates appends the values of the last successful assignTemplates.
+func (e *templateEncoder) appendTemplates(buffer []byte, runIndexes []uint16) []byte {
+	if buffer = append(buffer, byte(len(e.templates))); len(e.templates) > 1 {
+		buffer = append(buffer, e.assignments...)
+	}
+	for index := range e.templates {
+		e.members.collectMembers(e.assignments, index, runIndexes)
+		buffer = e.appendSlots(buffer, &e.templates[index])
+	}
+	return buffer
+}
+
+// appendSlots appends literals and columns alternately. A slot with one value becomes part of the literal.
+func (e *templateEncoder) appendSlots(buffer []byte, source *template) []byte {
+	var storage [blockEvents]uint32
+	column, slotCount := storage[:len(e.members.indexes)], len(source.literals)-1
+	e.text = append(e.text[:0], source.literals[0]...)
+	for slot := range slotCount {
+		var differences uint32
+		for member := range column {
+			column[member] = source.numerals[member*slotCount+slot]
+			differences |= column[member] ^ column[0]
+		}
+		if differences == 0 {
+			e.text = appendNumeral(e.text, column[0])
+		} else {
+			buffer = append(codec.AppendBytes(buffer, e.text), removeDigitCounts(column))
+			buffer, e.text = appendNumbers(buffer, column, e.members.predecessors), e.text[:0]
+		}
+		e.text = append(e.text, source.literals[slot+1]...)
+	}
+	return append(codec.AppendBytes(buffer, e.text), slotsEnd)
+}
+
+// removeDigitCounts converts numerals to numbers and returns their common
+// padded width, or leaves them and returns slotNumerals.
+func removeDigitCounts(numerals []uint32) byte {
+	lowestUnpadded := [maxSlotDigits]uint32{0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7}
+	// Bit n of each mask stands for numerals of n+1 digits.
+	var lengths, paddedLengths uint32
+	for _, numeral := range numerals {
+		lengthBit := numeral & digitCountMask
+		lengths |= 1 << lengthBit
+		paddedLengths |= (numeral>>digitCountBits - lowestUnpadded[lengthBit]) >> 31 << lengthBit
+	}
+	width := bits.TrailingZeros32(lengths) + 1
+	if paddedLengths>>width != 0 {
+		return slotNumerals
+	}
+	for index := range numerals {
+		numerals[index] >>= digitCountBits
+	}
+	return byte(width)
+}
+
+type decodedSlot struct {
+	literal []byte
+	width   int
+	numbers [blockEvents]uint32
+}
+
+type templateDecoder struct {
+	members memberList
+	slots   []decodedSlot
+	suffix  []byte
+}
+
+// readSlots reads what appendSlots wrote. It limits the size of each value.
+func (d *templateDecoder) readSlots(reader *codec.Reader) {
+	d.slots = d.slots[:0]
+	for minValueBytes := 0; ; {
+		literal, width := reader.Bytes(), int(reader.Byte())
+		if minValueBytes += len(literal) + min(width, 1); minValueBytes > maxTemplateValueBytes || width > slotNumerals {
+			reader.Fail()
+			literal, width = nil, slotsEnd
+		}
+		if width == slotsEnd {
+			d.suffix = literal
+			return
+		}
+		d.slots = slices.Grow(d.slots, 1)[:len(d.slots)+1]
+		slot := &d.slots[len(d.slots)-1]
+		slot.literal, slot.width = literal, width
+		readNumbers(reader, slot.numbers[:len(d.members.indexes)], d.members.predecessors)
+	}
+}
+
+func (d *templateDecoder) appendValue(buffer []byte, member int) []byte {
+	for index := range d.slots {
+		slot := &d.slots[index]
+		if buffer = append(buffer, slot.literal...); slot.width == slotNumerals {
+			buffer = appendNumeral(buffer, slot.numbers[member])
+		} else {
+			buffer = appendPadded(buffer, slot.numbers[member], slot.width)
+		}
+	}
+	return append(buffer, d.suffix...)
+}
