@@ -3,7 +3,7 @@
 // A Client talks to one realm. It discovers the realm's nodes from any one
 // address, prefers the leader, and retries on another node after a failure.
 // Share one Client among goroutines: it coalesces their appends. Subscribe with
-// api.SubscribeEvents and api.SubscribeStream, or with Consume.
+// api.SubscribeEvents and api.SubscribeStream, or with a Consumer.
 //
 // Errors contain an *api.Error; api.CodeOf returns its code.
 package client

@@ -19,6 +19,9 @@ const (
 	maxRetryDelay = 250 * time.Millisecond
 )
 
+// diskFullRetryTimeout allows a leader with a full disk to transfer its leadership.
+const diskFullRetryTimeout = time.Second
+
 // callKind says what a call may do after an attempt with an unknown outcome.
 type callKind int
 
@@ -35,7 +38,7 @@ const (
 type retrier struct {
 	client   *Client
 	kind     callKind
-	deadline time.Time
+	failedAt time.Time
 	delay    time.Duration
 	// mayCommit is set once an attempt has had an unknown outcome.
 	mayCommit bool
@@ -44,20 +47,28 @@ type retrier struct {
 // awaitRetry records that an attempt on failed, which may be nil, returned err.
 // It reports whether to try again, after a backoff that a change of node ends early.
 func (r *retrier) awaitRetry(ctx context.Context, failed *session, err error) bool {
-	isUnknown := api.CodeOf(err) == api.CodeOutcomeUnknown
-	r.mayCommit = r.mayCommit || isUnknown
-	if retriable := api.IsTransient(err) || isUnknown && r.kind != singleWrite; !retriable {
-		return false
+	r.mayCommit = r.mayCommit || api.CodeOf(err) == api.CodeOutcomeUnknown
+	if r.failedAt.IsZero() {
+		r.failedAt = time.Now()
 	}
-	if r.deadline.IsZero() {
-		r.deadline = time.Now().Add(r.client.retryTimeout)
-	}
-	if !time.Now().Before(r.deadline) {
+	if time.Since(r.failedAt) >= r.selectTimeout(err) {
 		return false
 	}
 	r.delay = min(max(2*r.delay, minRetryDelay), maxRetryDelay)
 	r.client.router.awaitReplacement(ctx, failed, r.delay/2+rand.N(r.delay/2))
 	return ctx.Err() == nil
+}
+
+// selectTimeout returns for how long after the first failure err is retried.
+func (r *retrier) selectTimeout(err error) time.Duration {
+	switch code := api.CodeOf(err); {
+	case api.IsTransient(err), code == api.CodeOutcomeUnknown && r.kind != singleWrite:
+		return r.client.retryTimeout
+	case code == api.CodeDiskFull:
+		return min(r.client.retryTimeout, diskFullRetryTimeout)
+	default:
+		return 0
+	}
 }
 
 // finish returns the error of a call whose last attempt returned err. It is
@@ -88,7 +99,7 @@ func (c *Client) invoke(ctx context.Context, kind callKind, method string, reque
 			}
 			if kind == readCall && time.Since(startedAt) > maxSilence+2*idleProbeInterval {
 				// Only a healthy node holds a call this long: a waiting read. This failure is a new one.
-				retry.deadline = time.Time{}
+				retry.failedAt = time.Time{}
 			}
 		}
 		if !retry.awaitRetry(ctx, session, err) {

@@ -3,18 +3,22 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
-	"net/http"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/fleet"
 )
 
 const (
-	defaultControlAddress = "127.0.0.1:7400"
 	// defaultFleetRealm mirrors every other realm of a local fleet.
 	defaultFleetRealm   = "hq"
 	fleetRequestTimeout = 5 * time.Second
@@ -24,6 +28,8 @@ const (
 func addClientFlags(root *cobra.Command) {
 	flags := root.PersistentFlags()
 	flags.String("endpoint", "", "comma-separated gRPC or HTTP addresses of one realm's nodes (default: $REALMLOG_ENDPOINT, else the local fleet)")
+	flags.String("via", "", "`realm` of the local fleet to connect to (default: the realm that the command names, else hq)")
+	flags.Bool("no-discovery", os.Getenv("REALMLOG_NO_DISCOVERY") == "1", "use only the given endpoints, not the realm's other nodes (or REALMLOG_NO_DISCOVERY=1)")
 	flags.Bool("json", false, "print JSON")
 }
 
@@ -33,54 +39,90 @@ func readEndpoints(command *cobra.Command) []string {
 	return strings.FieldsFunc(cmp.Or(list, os.Getenv("REALMLOG_ENDPOINT")), func(c rune) bool { return c == ',' || c == ' ' })
 }
 
-// resolveEndpoints returns readEndpoints or else the nodes of realm in the local
-// fleet. If realm is empty or not in that fleet, it returns those of defaultFleetRealm.
-func resolveEndpoints(command *cobra.Command, realm string) ([]string, error) {
-	if endpoints := readEndpoints(command); len(endpoints) > 0 {
-		return endpoints, nil
-	}
-	controlAddress := cmp.Or(os.Getenv("REALMLOG_CONTROL"), defaultControlAddress)
-	endpointsByRealm, err := fetchFleetEndpoints(command.Context(), controlAddress)
-	if err != nil {
-		return nil, fmt.Errorf("no local fleet answers at %s (%w); pass --endpoint, or start one with `realmlog dev`", controlAddress, err)
-	}
-	if endpoints, found := endpointsByRealm[realm]; found {
-		return endpoints, nil
-	}
-	return endpointsByRealm[defaultFleetRealm], nil
+// isRealmSelected reports whether the user has said which realm to connect to.
+func isRealmSelected(command *cobra.Command) bool {
+	return len(readEndpoints(command)) > 0 || command.Flags().Changed("endpoint") || command.Flags().Changed("via")
 }
 
-func fetchFleetEndpoints(ctx context.Context, controlAddress string) (map[string][]string, error) {
+// resolveEndpoints returns readEndpoints or else nodes of the local fleet: those
+// of --via, of realm if the fleet has it, or of defaultFleetRealm.
+func resolveEndpoints(command *cobra.Command, realm string) ([]string, error) {
+	via, _ := command.Flags().GetString("via")
+	switch endpoints := readEndpoints(command); {
+	case len(endpoints) > 0 && via != "":
+		return nil, errors.New("--via selects a realm of the local fleet and cannot be combined with --endpoint or REALMLOG_ENDPOINT")
+	case len(endpoints) > 0:
+		return endpoints, nil
+	case command.Flags().Changed("endpoint"):
+		return nil, errors.New("--endpoint is empty")
+	}
+	endpointsByRealm, err := fetchFleetEndpoints(command.Context())
+	if err != nil {
+		return nil, err
+	}
+	if endpointsByRealm[realm] == nil {
+		realm = defaultFleetRealm
+	}
+	if realm = cmp.Or(via, realm); endpointsByRealm[realm] == nil {
+		return nil, fmt.Errorf("the local fleet has no realm %q, only %s", realm, strings.Join(slices.Sorted(maps.Keys(endpointsByRealm)), ", "))
+	}
+	return endpointsByRealm[realm], nil
+}
+
+func fetchFleetEndpoints(ctx context.Context) (map[string][]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, fleetRequestTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+controlAddress+"/v1/fleet", nil)
+	controlAddress := cmp.Or(os.Getenv("REALMLOG_CONTROL"), fleet.DefaultControlAddress)
+	description, err := fleet.NewControlClient(controlAddress).DescribeFleet(ctx)
 	if err != nil {
-		return nil, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET /v1/fleet returned %s", response.Status)
-	}
-	var fleet struct {
-		Realms []struct {
-			Name  string `json:"name"`
-			Nodes []struct {
-				GRPCAddress string `json:"grpc_address"`
-			} `json:"nodes"`
-		} `json:"realms"`
-	}
-	if err := json.NewDecoder(response.Body).Decode(&fleet); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("no --endpoint was given: %w", err)
 	}
 	endpointsByRealm := map[string][]string{}
-	for _, realm := range fleet.Realms {
+	for _, realm := range description.Realms {
 		for _, node := range realm.Nodes {
 			endpointsByRealm[realm.Name] = append(endpointsByRealm[realm.Name], node.GRPCAddress)
 		}
 	}
 	return endpointsByRealm, nil
+}
+
+// newClient completes config from the flags of command. Every command creates its clients here.
+func newClient(command *cobra.Command, config client.Config) (*client.Client, error) {
+	noDiscovery, _ := command.Flags().GetBool("no-discovery")
+	config.DisableDiscovery = config.DisableDiscovery || noDiscovery
+	return client.New(config)
+}
+
+// connectClient returns a client that has reached a node of resolveEndpoints.
+func connectClient(command *cobra.Command, realm string) (*client.Client, error) {
+	endpoints, err := resolveEndpoints(command, realm)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := newClient(command, client.Config{Endpoints: endpoints})
+	if err != nil {
+		return nil, err
+	}
+	if err := connection.Connect(command.Context()); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return connection, nil
+}
+
+// withClient calls use with the result of connectClient.
+func withClient(command *cobra.Command, realm string, use func(context.Context, *client.Client) error) error {
+	connection, err := connectClient(command, realm)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return use(command.Context(), connection)
+}
+
+// extractRealm returns the part of name before its first slash, or "" if it has none.
+func extractRealm(name string) string {
+	if realm, _ := api.SplitStream(name); realm != name {
+		return realm
+	}
+	return ""
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -27,16 +29,25 @@ func printResult(command *cobra.Command, value any, writeText func(output io.Wri
 	if isJSONOutput(command) {
 		return printJSON(command, value)
 	}
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	output := bufio.NewWriter(command.OutOrStdout())
+	table := newTable(output)
 	writeText(table)
-	return table.Flush()
+	return cmp.Or(table.Flush(), output.Flush())
+}
+
+func newTable(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 }
 
 // printJSON writes value as one line of JSON to standard output.
 func printJSON(command *cobra.Command, value any) error {
-	encoder := json.NewEncoder(command.OutOrStdout())
+	return newJSONEncoder(command.OutOrStdout()).Encode(value)
+}
+
+func newJSONEncoder(output io.Writer) *json.Encoder {
+	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
+	return encoder
 }
 
 // writeRow writes one table row. An empty cell becomes "-", and a cell with
@@ -84,4 +95,28 @@ func (p *progressLine) clear() { fmt.Fprint(p.terminal, "\r\x1b[K") }
 func isTerminal(stream any) bool {
 	file, ok := stream.(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))
+}
+
+func isRegularFile(stream any) bool {
+	file, ok := stream.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
+}
+
+func formatLastContact(lastContact *time.Time) string {
+	if lastContact == nil {
+		return "never"
+	}
+	return max(time.Since(*lastContact), 0).Round(time.Second).String() + " ago"
+}
+
+// formatTime returns "" for the zero time.
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.UTC().Format(time.RFC3339)
 }

@@ -37,6 +37,19 @@ func newRootCommand() *cobra.Command {
 	addClientFlags(root)
 	root.AddCommand(
 		newDevCommand(),
+		newInitCommand(),
+		newAppendCommand(),
+		newReadCommand(),
+		newReplayCommand(),
+		newStreamsCommand(),
+		newStatusCommand(),
+		newMemberCommand(),
+		newJobCommand(),
+		newWantCommand(),
+		newRunCommand(),
+		newPartitionCommand(),
+		newTaintCommand(),
+		newBackfillCommand(),
 		newVersionCommand(),
 	)
 	return root
@@ -52,4 +65,14 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 	}
 	group.AddCommand(subcommands...)
 	return group
+}
+
+// requireArgument accepts exactly one argument, which its error calls description.
+func requireArgument(description string) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) != 1 {
+			return fmt.Errorf("expected %s, got %d arguments; see `%s --help`", description, len(arguments), command.CommandPath())
+		}
+		return nil
+	}
 }

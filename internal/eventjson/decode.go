@@ -181,3 +181,9 @@ func DecodeLine(line []byte) (stream string, event api.NewEvent, err error) {
 	})
 	return stream, event, err
 }
+
+// DecodeValue returns the one JSON value in document.
+func DecodeValue(document []byte) (value []byte, err error) {
+	err = decodeDocument(document, func(d *decoder) { value = d.readRaw() })
+	return value, err
+}

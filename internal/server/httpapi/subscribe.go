@@ -38,11 +38,19 @@ func parseLastEventID(request *http.Request, parameters *query, isBackward bool,
 	return parameters.parseNumber("Last-Event-ID", request.Header.Get("Last-Event-ID"), fallback)
 }
 
+// selectProbeLimit returns 1, or an invalid limit so that the read refuses it.
+func selectProbeLimit(limit int) int {
+	if limit > api.MaxPageEvents {
+		return limit
+	}
+	return 1
+}
+
 // subscribeToStream reads once before it answers, so that a refusal has its HTTP status.
 func (h *handler) subscribeToStream(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadStreamRequest) error {
 	selection.From = api.Version(parseLastEventID(request, parameters, selection.Backward, int64(selection.From)-1) + 1)
 	probe := selection
-	probe.MinPosition = 0
+	probe.MinPosition, probe.Limit = 0, selectProbeLimit(selection.Limit)
 	page, err := callRead(request.Context(), parameters, h.backend.ReadStream, probe)
 	if err != nil && api.CodeOf(err) != api.CodeNotFound {
 		return err
@@ -63,7 +71,7 @@ func (h *handler) subscribeToStream(writer http.ResponseWriter, request *http.Re
 func (h *handler) subscribeToEvents(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadEventsRequest) error {
 	selection.After = api.Cursor(parseLastEventID(request, parameters, selection.Backward, int64(selection.After)))
 	probe := selection
-	probe.MinPosition = 0
+	probe.MinPosition, probe.Limit = 0, selectProbeLimit(selection.Limit)
 	if _, err := callRead(request.Context(), parameters, h.backend.ReadEvents, probe); err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ const maxMemberNameBytes = 255
 
 // Init implements api.Admin.
 func (s *Service) Init(ctx context.Context) error {
-	return classifyWriteError(s.config.Consensus.Found(ctx, nil))
+	return classifyWriteError(s.config.Store.Init(ctx))
 }
 
 // AddMember implements api.Admin.

@@ -30,11 +30,11 @@ type Store interface {
 	ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error)
 	ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error)
 	Status() api.Status
+	Init(ctx context.Context) error
 }
 
-// Consensus founds and extends the local realm.
+// Consensus extends the local realm.
 type Consensus interface {
-	Found(ctx context.Context, manifest []byte) error
 	AddLearner(ctx context.Context, member api.Member) error
 }
 

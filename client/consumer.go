@@ -1,0 +1,188 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"iter"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/notify"
+)
+
+const (
+	consumerStreamPrefix = "consumer/"
+	cursorEventType      = "ConsumerCursorSaved"
+	// cursorSaveInterval bounds the rate of a consumer's cursor events.
+	cursorSaveInterval = time.Second
+)
+
+// savedCursor is the data of a cursor event. A cursor has a meaning only with its selection.
+type savedCursor struct {
+	Cursor       api.Cursor `json:"cursor"`
+	Realm        string     `json:"realm,omitempty"`
+	StreamPrefix string     `json:"stream_prefix,omitempty"`
+	Types        []string   `json:"types,omitempty"`
+}
+
+// Consumer is a replay that resumes where it stopped. Its cursor is saved in the
+// stream REALM/consumer/NAME of the connected realm, at most once a second and
+// at Close, so after a crash the last events are delivered again.
+//
+// Cursor events, of any consumer, are not delivered. Otherwise each save would
+// cause another one.
+type Consumer struct {
+	store   api.Store
+	stream  string
+	request api.ReadEventsRequest
+
+	acknowledged atomic.Uint64
+	changed      notify.Broadcaster
+	// saving is canceled by Close, or with the error that ends the saves.
+	saving       context.Context
+	stopSaving   context.CancelCauseFunc
+	saverStopped chan struct{}
+
+	// These belong to the goroutine that saves.
+	saved   savedCursor
+	version api.Version
+	// pending is the save whose outcome is not known yet.
+	pending *pendingSave
+}
+
+type pendingSave struct {
+	eventID string
+	value   savedCursor
+}
+
+// OpenConsumer loads the cursor of the consumer name. A new consumer starts at
+// request.After. An existing one requires the same Realm, StreamPrefix and Types as before.
+func OpenConsumer(ctx context.Context, store api.Store, name string, request api.ReadEventsRequest) (*Consumer, error) {
+	if name == "" || request.Backward {
+		return nil, api.Errorf(api.CodeInvalidArgument, "a consumer needs a name and reads forward")
+	}
+	status, err := store.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c := &Consumer{
+		store: store, stream: status.Realm + "/" + consumerStreamPrefix + name, request: request, version: api.NoStream,
+		saved: savedCursor{
+			Cursor: request.After, Realm: request.Realm,
+			StreamPrefix: request.Filter.StreamPrefix, Types: slices.Sorted(slices.Values(request.Filter.Types)),
+		},
+		saverStopped: make(chan struct{}),
+	}
+	if err := c.loadCursor(ctx); err != nil {
+		return nil, err
+	}
+	c.request.After = c.saved.Cursor
+	c.saving, c.stopSaving = context.WithCancelCause(context.WithoutCancel(ctx))
+	go c.saveContinuously()
+	return c, nil
+}
+
+func (c *Consumer) loadCursor(ctx context.Context) error {
+	page, err := c.store.ReadStream(ctx, api.ReadStreamRequest{Stream: c.stream, From: api.StreamEnd, Backward: true, Limit: 1})
+	if api.CodeOf(err) == api.CodeNotFound {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	var stored savedCursor
+	if last := page.Events[0]; last.Type != cursorEventType || json.Unmarshal(last.Data, &stored) != nil {
+		return api.Errorf(api.CodeFailedPrecondition, "version %d of stream %q is not a valid %s event", last.Version, c.stream, cursorEventType)
+	}
+	if stored.Realm != c.saved.Realm || stored.StreamPrefix != c.saved.StreamPrefix || !slices.Equal(stored.Types, c.saved.Types) {
+		return api.Errorf(api.CodeFailedPrecondition, "the cursor in %q is for realm %q, stream prefix %q and types %q; select the same events or use another consumer name",
+			c.stream, stored.Realm, stored.StreamPrefix, stored.Types)
+	}
+	c.saved, c.version = stored, page.LastVersion
+	return nil
+}
+
+// ReadPages is api.ReplayPages from the cursor that OpenConsumer loaded. It also
+// ends if the cursor can no longer be saved.
+func (c *Consumer) ReadPages(ctx context.Context) iter.Seq2[api.EventPage, error] {
+	return func(yield func(api.EventPage, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(c.saving, cancel)()
+		for page, err := range api.ReplayPages(ctx, c.store, c.request) {
+			if err != nil && c.saving.Err() != nil {
+				err = context.Cause(c.saving)
+			}
+			page.Events = slices.DeleteFunc(page.Events, isCursorEvent)
+			if !yield(page, err) {
+				return
+			}
+		}
+	}
+}
+
+func isCursorEvent(event api.Event) bool {
+	_, name := api.SplitStream(event.Stream)
+	return event.Type == cursorEventType && strings.HasPrefix(name, consumerStreamPrefix)
+}
+
+// Acknowledge records that event, and every event before it, has been processed. It does not block.
+func (c *Consumer) Acknowledge(event api.Event) {
+	c.acknowledged.Store(uint64(event.Cursor))
+	c.changed.Broadcast()
+}
+
+// Close saves the cursor of the last acknowledged event.
+func (c *Consumer) Close() error {
+	c.stopSaving(nil)
+	<-c.saverStopped
+	for c.hasUnsavedCursor() {
+		if err := c.saveCursor(context.WithoutCancel(c.saving)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Consumer) hasUnsavedCursor() bool { return api.Cursor(c.acknowledged.Load()) > c.saved.Cursor }
+
+func (c *Consumer) saveContinuously() {
+	defer close(c.saverStopped)
+	for c.changed.WaitUntil(c.saving, c.hasUnsavedCursor) == nil {
+		if err := c.saveCursor(c.saving); err != nil && !api.IsTransient(err) && api.CodeOf(err) != api.CodeOutcomeUnknown {
+			c.stopSaving(err)
+		}
+		if notify.Sleep(c.saving, cursorSaveInterval) != nil {
+			return
+		}
+	}
+}
+
+// saveCursor repeats a failed save unchanged, because it may have committed.
+func (c *Consumer) saveCursor(ctx context.Context) error {
+	if c.pending == nil {
+		c.pending = &pendingSave{eventID: uuid.NewString(), value: c.saved}
+		c.pending.value.Cursor = api.Cursor(c.acknowledged.Load())
+	}
+	data, err := json.Marshal(c.pending.value)
+	if err != nil {
+		return err
+	}
+	results, err := c.store.Append(ctx, api.StreamAppend{
+		Stream: c.stream, ExpectedVersion: c.version,
+		Events: []api.NewEvent{{ID: c.pending.eventID, Type: cursorEventType, Data: data}},
+	})
+	if api.CodeOf(err) == api.CodeWrongExpectedVersion {
+		return api.Errorf(api.CodeFailedPrecondition, "another process has saved a cursor in %q; a consumer name serves one process at a time", c.stream)
+	}
+	if err != nil {
+		return err
+	}
+	c.saved, c.version, c.pending = c.pending.value, results[0].LastVersion, nil
+	return nil
+}

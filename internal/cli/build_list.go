@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+)
+
+// listing describes the list subcommand for one kind of Item.
+type listing[Item any] struct {
+	// plural is also the name of the list in JSON output.
+	plural  string
+	filters []string
+	columns []any
+	// formatRow returns the cells for columns.
+	formatRow func(Item) []any
+	fetchPage func(context.Context, api.Builds, api.BuildListRequest) (items []Item, next string, err error)
+}
+
+func (l listing[Item]) newCommand() *cobra.Command {
+	var request api.BuildListRequest
+	var limit uint
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "List " + l.plural,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			request.Realm = cmp.Or(request.Realm, extractRealm(request.PartitionPrefix))
+			if request.Realm == "" && !isRealmSelected(command) {
+				request.Realm = api.AllRealms
+			}
+			return withClient(command, request.Realm, func(_ context.Context, builds *client.Client) error {
+				return l.printPages(command, builds, request, cmp.Or(limit, math.MaxUint))
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&request.Realm, "realm", "", "realm to list, or '*' for all (default: the connected realm; all in the local fleet)")
+	flags.StringVar(&request.After, "after", "", "continue a list from this `token`")
+	flags.UintVar(&limit, "limit", api.DefaultBuildListLimit, "stop after this many "+l.plural+"; 0 is all")
+	if slices.Contains(l.filters, "state") {
+		flags.StringVar(&request.State, "state", "", "only "+l.plural+" in this state")
+	}
+	if slices.Contains(l.filters, "job") {
+		flags.StringVar(&request.Job, "job", "", "only "+l.plural+" of this job")
+	}
+	if slices.Contains(l.filters, "partition-prefix") {
+		flags.StringVar(&request.PartitionPrefix, "partition-prefix", "", "only partitions with this prefix, which includes the realm")
+	}
+	return command
+}
+
+func (l listing[Item]) printPages(command *cobra.Command, builds api.Builds, request api.BuildListRequest, limit uint) error {
+	items := []Item{}
+	for hasMore := true; hasMore && uint(len(items)) < limit; hasMore = request.After != "" {
+		request.Limit = int(min(limit-uint(len(items)), api.MaxBuildListLimit))
+		page, next, err := l.fetchPage(command.Context(), builds, request)
+		if err != nil {
+			return err
+		}
+		items, request.After = append(items, page...), next
+	}
+	result := map[string]any{l.plural: items}
+	if request.After != "" {
+		result["next"] = request.After
+	}
+	return printResult(command, result, func(output io.Writer) {
+		l.writeTable(output, items)
+		if request.After != "" {
+			fmt.Fprintf(output, "continue with --after %q, or list all with --limit 0\n", request.After)
+		}
+	})
+}
+
+func (l listing[Item]) writeTable(output io.Writer, items []Item) {
+	writeRow(output, l.columns...)
+	for _, item := range items {
+		writeRow(output, l.formatRow(item)...)
+	}
+}

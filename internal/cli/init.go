@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/node"
+)
+
+func newInitCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:     "init",
+		Short:   "Found a realm whose nodes are all running and empty",
+		Example: "  realmlog init --endpoint 10.0.1.11:7401\n  realmlog init --config /etc/realmlog/node.yaml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			endpoints, err := selectInitEndpoints(command, configPath)
+			if err != nil {
+				return err
+			}
+			admin, err := newClient(command, client.Config{Endpoints: endpoints})
+			if err != nil {
+				return err
+			}
+			defer admin.Close()
+			status, err := admin.Status(command.Context())
+			if err != nil {
+				return err
+			}
+			if err := admin.Init(command.Context()); err != nil {
+				return err
+			}
+			return printResult(command, map[string]any{"realm": status.Realm, "members": status.Members}, func(output io.Writer) {
+				fmt.Fprintf(output, "founded realm %s with %d nodes\n", status.Realm, len(status.Members))
+			})
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "", "a node's configuration `file`, whose members are the endpoints")
+	return command
+}
+
+func selectInitEndpoints(command *cobra.Command, configPath string) ([]string, error) {
+	endpoints := readEndpoints(command)
+	if configPath == "" && len(endpoints) > 0 {
+		return endpoints, nil
+	}
+	if configPath == "" || command.Flags().Changed("endpoint") {
+		return nil, errors.New("pass either --endpoint or --config")
+	}
+	var config node.Config
+	content, err := os.ReadFile(configPath)
+	if err == nil {
+		err = yaml.Unmarshal(content, &config)
+	}
+	endpoints = nil
+	for _, member := range config.Members {
+		endpoints = append(endpoints, member.GRPCAddress)
+	}
+	return endpoints, err
+}

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+)
+
+func newReadCommand() *cobra.Command {
+	var printer eventPrinter
+	var from int64
+	command := &cobra.Command{
+		Use:     "read STREAM",
+		Short:   "Print the events of a stream",
+		Example: "  realmlog read site-01/sensor-17 --backward --limit 10",
+		Args:    requireArgument("STREAM"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request := api.ReadStreamRequest{
+				Stream: arguments[0], From: api.Version(from), Backward: printer.backward, Limit: printer.selectPageLimit(),
+				Stale: printer.stale, Wait: printer.follow, MinPosition: api.Position(printer.minPosition),
+			}
+			if request.Backward && !command.Flags().Changed("from") {
+				request.From = api.StreamEnd
+			}
+			return withClient(command, extractRealm(request.Stream), func(ctx context.Context, store *client.Client) error {
+				for page, err := range api.ReadStreamPages(ctx, store, request) {
+					if err == nil {
+						_, err = printer.printPage(page.Events, page.Mirror)
+					}
+					if err != nil || printer.hasReachedLimit() {
+						return printer.finish(err)
+					}
+				}
+				return printer.finish(nil)
+			})
+		},
+	}
+	printer.addFlags(command)
+	command.Flags().Int64Var(&from, "from", 0, "first version (default: 0, or the last with --backward)")
+	return command
+}
+
+func newStreamsCommand() *cobra.Command {
+	var request api.ListStreamsRequest
+	var limit uint
+	command := &cobra.Command{
+		Use:     "streams [PREFIX]",
+		Short:   "List streams; PREFIX includes the realm",
+		Example: "  realmlog streams site-01/sensor-",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.Prefix = getOptionalArgument(arguments)
+			return withClient(command, extractRealm(request.Prefix), func(_ context.Context, store *client.Client) error {
+				return printStreams(command, store, request, cmp.Or(limit, math.MaxUint))
+			})
+		},
+	}
+	command.Flags().StringVar(&request.After, "after", "", "start after this `stream`")
+	command.Flags().UintVar(&limit, "limit", 0, "stop after this many streams (default: all)")
+	addConsistencyFlag(command, &request.Stale)
+	return command
+}
+
+// printStreams prints page by page, so that memory does not grow with the count of streams.
+func printStreams(command *cobra.Command, store api.Store, request api.ListStreamsRequest, remainingCount uint) error {
+	output := bufio.NewWriter(command.OutOrStdout())
+	table, encoder := newTable(output), newJSONEncoder(output)
+	if !isJSONOutput(command) {
+		writeRow(table, "STREAM", "LAST VERSION", "SEALED")
+	}
+	for remainingCount > 0 {
+		request.Limit = int(min(remainingCount, api.MaxPageEvents))
+		list, err := store.ListStreams(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		for _, info := range list.Streams {
+			if request.After = info.Stream; isJSONOutput(command) {
+				err = encoder.Encode(info)
+			} else {
+				writeRow(table, info.Stream, info.LastVersion, info.Sealed)
+			}
+		}
+		if err := cmp.Or(err, table.Flush(), output.Flush()); err != nil || list.End {
+			return err
+		}
+		remainingCount -= uint(len(list.Streams))
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+)
+
+func newReplayCommand() *cobra.Command {
+	var (
+		printer      eventPrinter
+		request      api.ReadEventsRequest
+		consumerName string
+	)
+	command := &cobra.Command{
+		Use:   "replay",
+		Short: "Print the events of one realm, or of all realms in the merged order",
+		Example: `  realmlog replay --realm site-01 --since 1h
+  realmlog replay --type SensorReading --follow --consumer warehouse --json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			request.Backward, request.Limit, request.Stale = printer.backward, printer.selectPageLimit(), printer.stale
+			request.Wait, request.MinPosition = printer.follow, api.Position(printer.minPosition)
+			return withClient(command, request.Realm, func(ctx context.Context, store *client.Client) error {
+				if !command.Flags().Changed("consumer") {
+					return printer.printReplay(api.ReplayPages(ctx, store, request), func(api.Event) {})
+				}
+				consumer, err := client.OpenConsumer(ctx, store, consumerName, request)
+				if err != nil {
+					return err
+				}
+				return cmp.Or(printer.printReplay(consumer.ReadPages(ctx), consumer.Acknowledge), consumer.Close())
+			})
+		},
+	}
+	printer.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&request.Realm, "realm", "", "origin realm, replayed by position (default: all, in the merged order)")
+	flags.Uint64Var((*uint64)(&request.After), "after", 0, "start after this `cursor`")
+	flags.StringVar(&request.Filter.StreamPrefix, "stream-prefix", "", "only streams with this prefix, which includes the realm")
+	flags.StringArrayVar(&request.Filter.Types, "type", nil, "only events of this `type`; repeatable")
+	flags.Func("since", "only events committed at or after this `time`: RFC 3339, a UTC date, or an age such as 2h", newTimeParser(&request.Filter.Since))
+	flags.Func("until", "only events committed before this `time`", newTimeParser(&request.Filter.Until))
+	flags.StringVar(&consumerName, "consumer", "", "resume from, and save, the cursor with this `name`")
+	command.MarkFlagsMutuallyExclusive("consumer", "backward")
+	return command
+}
+
+func newTimeParser(target *time.Time) func(string) error {
+	return func(text string) error {
+		for _, layout := range []string{time.RFC3339, time.DateOnly} {
+			if instant, err := time.Parse(layout, text); err == nil {
+				*target = instant
+				return nil
+			}
+		}
+		age, err := time.ParseDuration(text)
+		if err != nil || age < 0 {
+			return errors.New("must be a time such as 2027-01-08T09:00:00Z, a date such as 2027-01-08 or an age such as 2h")
+		}
+		*target = time.Now().Add(-age)
+		return nil
+	}
+}
+
+// printReplay calls acknowledge with the last event of each page, once that is written.
+func (p *eventPrinter) printReplay(pages iter.Seq2[api.EventPage, error], acknowledge func(api.Event)) error {
+	for page, err := range pages {
+		if err != nil {
+			return p.finish(err)
+		}
+		printed, err := p.printPage(page.Events, page.Mirror)
+		if err != nil {
+			return p.finish(err)
+		}
+		if len(printed) > 0 {
+			acknowledge(printed[len(printed)-1])
+		}
+		if p.hasReachedLimit() {
+			break
+		}
+	}
+	return p.finish(nil)
+}

@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+)
+
+const nodeStatusTimeout = 3 * time.Second
+
+// realmStatus is the status of the leader, or else of any node, with a summary of every node.
+type realmStatus struct {
+	api.Status
+	Nodes []nodeStatus `json:"nodes"`
+}
+
+type nodeStatus struct {
+	api.Member
+	// State is "unreachable" if the node did not answer.
+	State    api.NodeState `json:"state"`
+	Ready    bool          `json:"ready"`
+	Term     uint64        `json:"term"`
+	Position api.Position  `json:"position"`
+	Release  string        `json:"release"`
+	Detail   string        `json:"detail,omitempty"`
+}
+
+const stateUnreachable api.NodeState = "unreachable"
+
+func newStatusCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "status [REALM]",
+		Short: "Show a realm's nodes, links and mirrors",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			realm := getOptionalArgument(arguments)
+			return withClient(command, realm, func(ctx context.Context, store *client.Client) error {
+				status, err := store.Status(ctx)
+				if err != nil {
+					return err
+				}
+				if realm != "" && realm != status.Realm {
+					return fmt.Errorf("connected to realm %q, not %q; pass --endpoint with one of its nodes", status.Realm, realm)
+				}
+				result := realmStatus{Status: status, Nodes: fetchNodeStatuses(command, status)}
+				return printResult(command, result, result.writeTables)
+			})
+		},
+	}
+}
+
+// fetchNodeStatuses asks the other members of status concurrently, unless --no-discovery is set.
+func fetchNodeStatuses(command *cobra.Command, status api.Status) []nodeStatus {
+	noDiscovery, _ := command.Flags().GetBool("no-discovery")
+	nodes := make([]nodeStatus, len(status.Members))
+	var group sync.WaitGroup
+	for index, member := range status.Members {
+		switch {
+		case member.Name == status.Node && noDiscovery:
+			return []nodeStatus{summarizeNode(member, status)}
+		case member.Name == status.Node:
+			nodes[index] = summarizeNode(member, status)
+		case !noDiscovery:
+			group.Go(func() {
+				status, err := fetchNodeStatus(command, member)
+				if err != nil {
+					status = api.Status{State: stateUnreachable, Detail: err.Error()}
+				}
+				nodes[index] = summarizeNode(member, status)
+			})
+		}
+	}
+	group.Wait()
+	return nodes
+}
+
+func fetchNodeStatus(command *cobra.Command, member api.Member) (api.Status, error) {
+	node, err := newClient(command, client.Config{Endpoints: []string{member.GRPCAddress}, DisableDiscovery: true, RetryTimeout: -1})
+	if err != nil {
+		return api.Status{}, err
+	}
+	defer node.Close()
+	ctx, cancel := context.WithTimeout(command.Context(), nodeStatusTimeout)
+	defer cancel()
+	return node.Status(ctx)
+}
+
+func summarizeNode(member api.Member, status api.Status) nodeStatus {
+	return nodeStatus{
+		Member: member, State: status.State, Ready: status.Ready, Term: status.Term,
+		Position: status.Position, Release: status.Release, Detail: status.Detail,
+	}
+}
+
+func (s realmStatus) writeTables(output io.Writer) {
+	fmt.Fprintf(output, "realm %s, leader %s\n\n", s.Realm, cmp.Or(s.Leader, "none"))
+	writeRow(output, "NODE", "ADDRESS", "ROLE", "STATE", "READY", "TERM", "POSITION", "RELEASE", "DETAIL")
+	for _, node := range s.Nodes {
+		if node.State == stateUnreachable {
+			writeRow(output, node.Name, node.GRPCAddress, formatRole(node.Member), node.State, "", "", "", "", "")
+		} else {
+			writeRow(output, node.Name, node.GRPCAddress, formatRole(node.Member), node.State, node.Ready, node.Term, node.Position, node.Release, node.Detail)
+		}
+	}
+	writeLinks(output, s.Links)
+	writeMirrors(output, s.Mirrors)
+}
+
+func writeLinks(output io.Writer, links []api.LinkStatus) {
+	if len(links) > 0 {
+		fmt.Fprintln(output)
+		writeRow(output, "LINK TO", "CONNECTED", "LAST CONTACT", "CONFIRMED", "BACKLOG", "EVENTS/S", "TIME TO DRAIN")
+	}
+	for _, link := range links {
+		writeRow(output, link.Realm, link.Connected, formatLastContact(link.LastContact), link.ConfirmedPosition,
+			link.Backlog, int64(link.EventsPerSecond), formatDrainTime(link.Backlog, link.DrainSeconds))
+	}
+}
+
+func writeMirrors(output io.Writer, mirrors []api.MirrorStatus) {
+	if len(mirrors) > 0 {
+		fmt.Fprintln(output)
+		writeRow(output, "MIRROR OF", "LAST CONTACT", "POSITION", "BACKLOG", "EVENTS/S", "TIME TO DRAIN", "FORK")
+	}
+	for _, mirror := range mirrors {
+		backlog := uint64(max(mirror.SourcePosition, mirror.Position) - mirror.Position)
+		var drainSeconds *float64
+		if mirror.EventsPerSecond >= 1 {
+			drainSeconds = new(float64(backlog) / mirror.EventsPerSecond)
+		}
+		writeRow(output, mirror.Realm, formatLastContact(mirror.LastContact), mirror.Position,
+			backlog, int64(mirror.EventsPerSecond), formatDrainTime(backlog, drainSeconds), mirror.Fork)
+	}
+}
+
+// maxDrainSeconds is the estimate above which a backlog counts as not shrinking.
+const maxDrainSeconds = 365 * 24 * 3600
+
+func formatDrainTime(backlog uint64, seconds *float64) string {
+	switch {
+	case backlog == 0:
+		return "0s"
+	case seconds == nil || *seconds > maxDrainSeconds:
+		return "unknown"
+	default:
+		return time.Duration(*seconds * float64(time.Second)).Round(time.Second).String()
+	}
+}

@@ -1,0 +1,144 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/eventjson"
+)
+
+const (
+	// maxLineBytes leaves room for the largest event as both JSON and base64.
+	maxLineBytes = 4 << 20
+	// A batch ends after either limit, which keeps other writers' appends from waiting behind it.
+	maxBatchEvents = 1_000
+	maxBatchBytes  = 512 << 10
+)
+
+type record struct {
+	lineNumber int
+	stream     string
+	event      api.NewEvent
+}
+
+// source reads the records of an input.
+type source struct {
+	input   io.Reader
+	options Options
+	// idPrefix starts the ID of a line without one. It is empty if lines need their own.
+	idPrefix string
+}
+
+// checkIfSeekable reads a seekable input, sets idPrefix, rewinds and returns the count of events.
+func (s *source) checkIfSeekable(ctx context.Context) (int, error) {
+	seeker, ok := s.input.(io.Seeker)
+	if !ok {
+		return 0, nil
+	}
+	start, err := seeker.Seek(0, io.SeekCurrent)
+	if isPipe := err != nil; isPipe {
+		return 0, nil
+	}
+	var (
+		digest     = sha256.New()
+		buffer     []byte
+		eventCount int
+	)
+	s.idPrefix = "import-"
+	err = s.readRecords(func(record record, _ bool) error {
+		buffer = event.EncodeAppends(buffer[:0], []api.StreamAppend{{Stream: record.stream, Events: []api.NewEvent{record.event}}})
+		digest.Write(buffer)
+		eventCount++
+		return ctx.Err()
+	})
+	if err != nil {
+		return 0, err
+	}
+	s.idPrefix += fmt.Sprintf("%x-", digest.Sum(nil)[:16])
+	_, err = seeker.Seek(start, io.SeekStart)
+	return eventCount, err
+}
+
+// sendBatches also ends a batch before a read that may block, so a slow pipe is appended promptly.
+func (s *source) sendBatches(ctx context.Context, batches chan<- []record) error {
+	var batch []record
+	byteCount := 0
+	flush := func() error {
+		select {
+		case batches <- batch:
+			batch, byteCount = nil, 0
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	err := s.readRecords(func(record record, mayBlock bool) error {
+		batch, byteCount = append(batch, record), byteCount+len(record.event.Data)+len(record.event.Metadata)
+		if mayBlock && s.idPrefix == "" || len(batch) == maxBatchEvents || byteCount >= maxBatchBytes {
+			return flush()
+		}
+		return nil
+	})
+	return cmp.Or(err, flush())
+}
+
+// readRecords calls visit for each line that is not blank. The parameter mayBlock
+// is true if the next record has not been received yet.
+func (s *source) readRecords(visit func(record record, mayBlock bool) error) error {
+	reader := bufio.NewReaderSize(s.input, maxLineBytes)
+	for lineNumber, eventIndex := 1, 0; ; lineNumber++ {
+		line, readError := reader.ReadSlice('\n')
+		if errors.Is(readError, bufio.ErrBufferFull) {
+			return api.Errorf(api.CodeTooLarge, "line %d has more than %d bytes", lineNumber, maxLineBytes)
+		}
+		if readError != nil && !errors.Is(readError, io.EOF) {
+			return readError
+		}
+		if line = bytes.TrimSpace(eventjson.TrimByteOrderMark(line)); len(line) > 0 {
+			stream, event, err := s.parseLine(bytes.Clone(line), eventIndex)
+			if err != nil {
+				return fmt.Errorf("line %d: %w", lineNumber, err)
+			}
+			eventIndex++
+			buffered, _ := reader.Peek(reader.Buffered())
+			if err := visit(record{lineNumber, stream, event}, bytes.IndexByte(bytes.TrimLeft(buffered, " \t\r\n"), '\n') < 0); err != nil {
+				return err
+			}
+		}
+		if readError != nil {
+			return nil
+		}
+	}
+}
+
+func (s *source) parseLine(line []byte, eventIndex int) (stream string, event api.NewEvent, err error) {
+	if s.options.Raw {
+		event.Data, err = eventjson.DecodeValue(line)
+	} else {
+		stream, event, err = eventjson.DecodeLine(line)
+	}
+	switch {
+	case err != nil && !utf8.Valid(line):
+		return "", event, api.Errorf(api.CodeInvalidArgument, "the text is not UTF-8; save the file as UTF-8")
+	case err != nil:
+		return "", event, fmt.Errorf("%w; expected one complete event per line", err)
+	case stream != "" && s.options.Stream != "" && stream != s.options.Stream:
+		return "", event, api.Errorf(api.CodeInvalidArgument, "stream %.255q differs from %q, the stream of this import", stream, s.options.Stream)
+	case event.ID == "" && s.idPrefix == "":
+		return "", event, api.Errorf(api.CodeInvalidArgument, "an event from a pipe needs an id; add one, or import a file, for which IDs are derived")
+	case event.ID == "":
+		event.ID = s.idPrefix + strconv.Itoa(eventIndex)
+	}
+	stream, event.Type = cmp.Or(stream, s.options.Stream), cmp.Or(event.Type, s.options.Type)
+	return stream, event, api.ValidateAppend([]api.StreamAppend{{Stream: stream, Events: []api.NewEvent{event}}})
+}
