@@ -103,6 +103,7 @@ func (s *Store) openComponents() (err error) {
 	s.machine, err = machine.Open(machine.Config{
 		FS: s.config.FS, Directory: s.buildPath(), Realm: s.config.Realm,
 		Resources: s.resources, Fetch: s.fetchFromPeers, OnChange: s.handleChange,
+		IsConfirmed: func() bool { return s.consensus.Status().Confirmed },
 	})
 	if err != nil {
 		return err

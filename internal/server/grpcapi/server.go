@@ -17,8 +17,9 @@ import (
 // Config has what a server serves.
 type Config struct {
 	Backend service.Backend
-	// Builds is optional.
-	Builds api.Builds
+	// Builds and Maintenance are optional.
+	Builds      api.Builds
+	Maintenance api.Maintenance
 }
 
 // receiveWindowBytes bounds the unread bytes of a stream. A fixed window avoids
@@ -40,6 +41,9 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 	}, options...)...)
 	pb.RegisterStoreServer(server, storeServer{backend: config.Backend})
 	pb.RegisterAdminServer(server, adminServer{admin: config.Backend})
+	if config.Maintenance != nil {
+		pb.RegisterMaintenanceServer(server, maintenanceServer{maintenance: config.Maintenance})
+	}
 	if config.Builds != nil {
 		pb.RegisterBuildsServer(server, buildsServer{builds: config.Builds})
 	}

@@ -18,8 +18,9 @@ import (
 // Config has what a handler serves.
 type Config struct {
 	Backend service.Backend
-	// Builds is optional.
-	Builds api.Builds
+	// Builds and Maintenance are optional.
+	Builds      api.Builds
+	Maintenance api.Maintenance
 	// Routes are further handlers, such as metrics, by http.ServeMux pattern.
 	Routes map[string]http.Handler
 }
@@ -68,6 +69,9 @@ func NewHandler(config Config) http.Handler {
 		"/v1/events":            methods{http.MethodGet: h.readEvents},
 		"/v1/streams":           methods{http.MethodGet: h.listStreams},
 		"/v1/streams/{name...}": methods{http.MethodGet: h.readStream, http.MethodPost: h.withBody(h.appendToStream)},
+	}
+	if config.Maintenance != nil {
+		maps.Copy(routes, h.listMaintenanceRoutes(config.Maintenance))
 	}
 	if config.Builds != nil {
 		maps.Copy(routes, h.listBuildRoutes(config.Builds))

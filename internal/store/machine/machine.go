@@ -28,6 +28,8 @@ type Config struct {
 	// Fetch extends sink up to target, from a peer whose log of that name holds
 	// target. It returns a *transfer.ForkError if sink has another history. Only Install calls it.
 	Fetch func(ctx context.Context, logName string, sink transfer.Sink, target event.Mark) error
+	// IsConfirmed reports whether the node has applied an entry of its current boot. Nil means always.
+	IsConfirmed func() bool
 	// OnChange, if set, is called after each new View is published. It must not block.
 	OnChange func(Change)
 }

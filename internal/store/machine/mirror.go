@@ -122,12 +122,35 @@ func (r *mirror) check(history *History) (result MirrorCheck, err error) {
 	return result, err
 }
 
-func (r *mirror) discardUnverified(history *History) error {
-	if r.log.End() == r.verified {
+// discardInvalid truncates a mirror that contradicts history, or that is damaged
+// beyond the watermark, where no peer need have a copy.
+func (m *Machine) discardInvalid(local *mirror, history *History) error {
+	result, err := local.check(history)
+	if err != nil {
+		return err
+	}
+	if result.Contradicts {
+		return m.truncateMirror(local, history, local.verified)
+	}
+	for _, damaged := range local.log.Damaged() {
+		if damaged.First > max(history.Watermark.Position, local.verified) {
+			return m.truncateMirror(local, history, damaged.First-1)
+		}
+	}
+	return nil
+}
+
+// truncateMirror refuses until the node is confirmed. Before that its state may
+// be an old checkpoint, by which committed events look uncommitted.
+func (m *Machine) truncateMirror(local *mirror, history *History, keep api.Position) error {
+	if local.log.End() == keep {
 		return nil
 	}
-	slog.Warn("discarding mirrored events that are not part of the committed history", "origin", history.Name, "first", r.verified+1, "last", r.log.End())
-	return r.log.Truncate(r.verified)
+	if m.config.IsConfirmed != nil && !m.config.IsConfirmed() {
+		return fmt.Errorf("the mirror of realm %s cannot be truncated to position %d until the node is confirmed", history.Name, keep)
+	}
+	slog.Warn("discarding mirrored events that are not part of the committed history", "origin", history.Name, "first", keep+1, "last", local.log.End())
+	return local.log.Truncate(keep)
 }
 
 // OpenHistory returns this node's copy of history, which it creates if necessary.
@@ -193,20 +216,7 @@ func (m *Machine) ReconcileMirror(origin string) (log *storage.Log, state Origin
 	}
 	err = m.withMirror(history, func(local *mirror) error {
 		log = local.log
-		result, err := local.check(history)
-		if err != nil {
-			return err
-		}
-		if result.Contradicts {
-			return local.discardUnverified(history)
-		}
-		// No peer need have a copy of a damaged block beyond the watermark.
-		for _, damaged := range log.Damaged() {
-			if damaged.First > max(history.Watermark.Position, local.verified) {
-				return log.Truncate(damaged.First - 1)
-			}
-		}
-		return nil
+		return m.discardInvalid(local, history)
 	})
 	if err == nil {
 		err = copyPrefix(archive.log, log, history.Base.Position)
@@ -248,7 +258,7 @@ func (m *Machine) DiscardUnverified(origin string) error {
 		if _, err := local.check(history); err != nil {
 			return err
 		}
-		return local.discardUnverified(history)
+		return m.truncateMirror(local, history, local.verified)
 	})
 }
 

@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/kolvana/realmlog/api"
+	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/wire"
+)
+
+const restoreChunkBytes = 256 << 10
+
+var _ api.Maintenance = (*Client)(nil)
+
+// runLongCall makes one attempt of a call on the node in use. Unlike other calls,
+// it stays on that node when the leader changes.
+func (c *Client) runLongCall(ctx context.Context, kind callKind, call func(context.Context, pb.MaintenanceClient) error) error {
+	session, err := c.router.acquireSession(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err = call(ctx, pb.NewMaintenanceClient(session.node.connection))
+	if _, isLocal := errors.AsType[*api.Error](err); err == nil || isLocal {
+		return err
+	}
+	return session.classifyError(err, kind)
+}
+
+// wrapLocalError gives an error of the caller's reader or writer a code, and keeps it in the chain.
+func wrapLocalError(operation string, err error) error {
+	return fmt.Errorf("%w: %w", api.Errorf(api.CodeOf(err), "%s the backup", operation), err)
+}
+
+// Verify implements api.Maintenance for the node in use. Select it with Config.DisableDiscovery.
+func (c *Client) Verify(ctx context.Context) (report api.VerifyReport, err error) {
+	err = c.runLongCall(ctx, readCall, func(ctx context.Context, maintenance pb.MaintenanceClient) error {
+		reply, err := maintenance.Verify(ctx, &pb.VerifyRequest{})
+		if err == nil {
+			report = wire.FromMessage[api.VerifyReport](reply)
+		}
+		return err
+	})
+	return report, err
+}
+
+// Backup implements api.Maintenance. After an error, what output has received is incomplete.
+func (c *Client) Backup(ctx context.Context, request api.BackupRequest, output io.Writer) error {
+	return c.runLongCall(ctx, readCall, func(ctx context.Context, maintenance pb.MaintenanceClient) error {
+		stream, err := maintenance.Backup(ctx, wire.ToMessage(request, &pb.BackupRequest{}))
+		if err != nil {
+			return err
+		}
+		for {
+			chunk, err := stream.Recv()
+			if errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if _, err := output.Write(chunk.Data); err != nil {
+				return wrapLocalError("write", err)
+			}
+		}
+	})
+}
+
+// CheckRestoreTarget implements api.Maintenance.
+func (c *Client) CheckRestoreTarget(ctx context.Context) (api.RestoreTarget, error) {
+	return invokeConverted[api.RestoreTarget](ctx, c, readCall, pb.Maintenance_CheckRestoreTarget_FullMethodName, struct{}{}, &pb.CheckRestoreTargetRequest{}, &pb.RestoreTarget{})
+}
+
+// Restore implements api.Maintenance.
+func (c *Client) Restore(ctx context.Context, request api.RestoreRequest, input io.Reader) (incarnation api.Incarnation, err error) {
+	err = c.runLongCall(ctx, singleWrite, func(ctx context.Context, maintenance pb.MaintenanceClient) error {
+		stream, err := maintenance.Restore(ctx)
+		if err != nil {
+			return err
+		}
+		if err := sendBackup(stream, request, input); err != nil {
+			return err
+		}
+		reply, err := stream.CloseAndRecv()
+		if err == nil {
+			incarnation = wire.FromMessage[api.Incarnation](reply)
+		}
+		return err
+	})
+	return incarnation, err
+}
+
+// sendBackup returns the errors of input only. If the stream fails, receiving from it returns the reason.
+func sendBackup(stream pb.Maintenance_RestoreClient, request api.RestoreRequest, input io.Reader) error {
+	buffer := make([]byte, restoreChunkBytes)
+	for {
+		byteCount, err := input.Read(buffer)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return wrapLocalError("read", err)
+		}
+		if stream.Send(&pb.RestoreChunk{IncarnationId: request.IncarnationID, Data: buffer[:byteCount]}) != nil || err != nil {
+			return nil
+		}
+	}
+}
+
+// FenceMirror implements api.Maintenance.
+func (c *Client) FenceMirror(ctx context.Context, request api.FenceRequest) (api.Incarnation, error) {
+	return invokeConverted[api.Incarnation](ctx, c, singleWrite, pb.Maintenance_FenceMirror_FullMethodName, request, &pb.FenceRequest{}, &pb.Incarnation{})
+}
+
+// ResolveFork implements api.Maintenance.
+func (c *Client) ResolveFork(ctx context.Context, request api.ResolveForkRequest) (api.ForkResolution, error) {
+	return invokeConverted[api.ForkResolution](ctx, c, singleWrite, pb.Maintenance_ResolveFork_FullMethodName, request, &pb.ResolveForkRequest{}, &pb.ForkResolution{})
+}

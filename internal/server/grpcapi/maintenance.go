@@ -1,0 +1,78 @@
+package grpcapi
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/kolvana/realmlog/api"
+	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/wire"
+)
+
+type maintenanceServer struct {
+	pb.UnimplementedMaintenanceServer
+	maintenance api.Maintenance
+}
+
+func (s maintenanceServer) Verify(ctx context.Context, _ *pb.VerifyRequest) (*pb.VerifyReport, error) {
+	report, err := s.maintenance.Verify(ctx)
+	return wire.ToMessage(report, &pb.VerifyReport{}), wire.ToStatusError(err)
+}
+
+func (s maintenanceServer) Backup(request *pb.BackupRequest, stream pb.Maintenance_BackupServer) error {
+	return wire.ToStatusError(s.maintenance.Backup(stream.Context(), wire.FromMessage[api.BackupRequest](request), backupWriter{stream}))
+}
+
+type backupWriter struct{ stream pb.Maintenance_BackupServer }
+
+func (w backupWriter) Write(data []byte) (int, error) {
+	if err := w.stream.Send(&pb.BackupChunk{Data: data}); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (s maintenanceServer) CheckRestoreTarget(ctx context.Context, _ *pb.CheckRestoreTargetRequest) (*pb.RestoreTarget, error) {
+	target, err := s.maintenance.CheckRestoreTarget(ctx)
+	return wire.ToMessage(target, &pb.RestoreTarget{}), wire.ToStatusError(err)
+}
+
+func (s maintenanceServer) Restore(stream pb.Maintenance_RestoreServer) error {
+	first, err := stream.Recv()
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	request := api.RestoreRequest{IncarnationID: first.GetIncarnationId()}
+	incarnation, err := s.maintenance.Restore(stream.Context(), request, &restoreReader{stream: stream, unread: first.GetData()})
+	if err != nil {
+		return wire.ToStatusError(err)
+	}
+	return stream.SendAndClose(wire.ToMessage(incarnation, &pb.Incarnation{}))
+}
+
+type restoreReader struct {
+	stream pb.Maintenance_RestoreServer
+	unread []byte
+}
+
+func (r *restoreReader) Read(buffer []byte) (int, error) {
+	for len(r.unread) == 0 {
+		chunk, err := r.stream.Recv()
+		if err != nil {
+			return 0, err
+		}
+		r.unread = chunk.Data
+	}
+	byteCount := copy(buffer, r.unread)
+	r.unread = r.unread[byteCount:]
+	return byteCount, nil
+}
+
+func (s maintenanceServer) FenceMirror(ctx context.Context, request *pb.FenceRequest) (*pb.Incarnation, error) {
+	return callConverted(ctx, s.maintenance.FenceMirror, request, &pb.Incarnation{})
+}
+
+func (s maintenanceServer) ResolveFork(ctx context.Context, request *pb.ResolveForkRequest) (*pb.ForkResolution, error) {
+	return callConverted(ctx, s.maintenance.ResolveFork, request, &pb.ForkResolution{})
+}

@@ -1,0 +1,90 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+const backupContentType = "application/octet-stream"
+
+func (h *handler) listMaintenanceRoutes(maintenance api.Maintenance) map[string]http.Handler {
+	const get, post = http.MethodGet, http.MethodPost
+	verify := func(ctx context.Context, _ struct{}) (api.VerifyReport, error) { return maintenance.Verify(ctx) }
+	checkTarget := func(writer http.ResponseWriter, request *http.Request) error {
+		target, err := maintenance.CheckRestoreTarget(request.Context())
+		return writeResult(writer, target, err)
+	}
+	return map[string]http.Handler{
+		"/v1/verify":  methods{post: serveCommand(h, verify, nil)},
+		"/v1/backup":  methods{get: serveBackup(maintenance)},
+		"/v1/restore": methods{get: checkTarget, post: serveRestore(maintenance)},
+		"/v1/mirrors/{name}/fence": methods{
+			post: serveCommand(h, maintenance.FenceMirror, func(request *api.FenceRequest) *string { return &request.Realm }),
+		},
+		"/v1/mirrors/{name}/resolve-fork": methods{
+			post: serveCommand(h, maintenance.ResolveFork, func(request *api.ResolveForkRequest) *string { return &request.Realm }),
+		},
+	}
+}
+
+func serveBackup(maintenance api.Maintenance) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		parameters := parseQuery(request)
+		selection := api.BackupRequest{Realm: parameters.takeText("realm"), Stale: parameters.takeStale(), After: api.Position(parameters.takeNumber("after", 0))}
+		if err := parameters.finish(); err != nil {
+			return err
+		}
+		output := &backupWriter{writer: writer}
+		err := maintenance.Backup(request.Context(), selection, output)
+		if err != nil && output.hasStarted {
+			// The status is sent, so only a broken connection tells the client that the body is incomplete.
+			panic(http.ErrAbortHandler)
+		}
+		return err
+	}
+}
+
+type backupWriter struct {
+	writer     http.ResponseWriter
+	hasStarted bool
+}
+
+func (w *backupWriter) Write(data []byte) (int, error) {
+	if !w.hasStarted {
+		w.hasStarted = true
+		w.writer.Header().Set("Content-Type", backupContentType)
+	}
+	return deadlineWriter{w.writer}.Write(data)
+}
+
+func serveRestore(maintenance api.Maintenance) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		parameters := parseQuery(request)
+		options := api.RestoreRequest{IncarnationID: parameters.takeText("incarnation_id")}
+		if err := parameters.finish(); err != nil {
+			return err
+		}
+		if contentType := request.Header.Get("Content-Type"); contentType != backupContentType {
+			return api.Errorf(api.CodeInvalidArgument, "Content-Type %.100q must be %s", contentType, backupContentType)
+		}
+		incarnation, err := maintenance.Restore(request.Context(), options, deadlineReader{request.Body, http.NewResponseController(writer)})
+		return writeResult(writer, incarnation, err)
+	}
+}
+
+// deadlineReader gives each read of a request body its own bodyTimeout.
+type deadlineReader struct {
+	body       io.Reader
+	controller *http.ResponseController
+}
+
+func (r deadlineReader) Read(buffer []byte) (int, error) {
+	_ = r.controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+	byteCount, err := r.body.Read(buffer)
+	_ = r.controller.SetReadDeadline(time.Time{})
+	return byteCount, err
+}
