@@ -70,4 +70,7 @@ type LinkStatus struct {
 	EventsPerSecond float64 `json:"events_per_second"`
 	// DrainSeconds is the estimated time until Backlog is 0; nil if it is not shrinking.
 	DrainSeconds *float64 `json:"drain_seconds"`
+	// Node and RemoteNode are the nodes at the two ends while the link is connected.
+	Node       string `json:"node,omitempty"`
+	RemoteNode string `json:"remote_node,omitempty"`
 }

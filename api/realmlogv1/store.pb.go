@@ -1664,7 +1664,10 @@ type LinkStatus struct {
 	Backlog           uint64  `protobuf:"varint,5,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	EventsPerSecond   float64 `protobuf:"fixed64,6,opt,name=events_per_second,json=eventsPerSecond,proto3" json:"events_per_second,omitempty"`
 	// Absent if the backlog is not shrinking.
-	DrainSeconds  *float64 `protobuf:"fixed64,7,opt,name=drain_seconds,json=drainSeconds,proto3,oneof" json:"drain_seconds,omitempty"`
+	DrainSeconds *float64 `protobuf:"fixed64,7,opt,name=drain_seconds,json=drainSeconds,proto3,oneof" json:"drain_seconds,omitempty"`
+	// The nodes at the two ends while the link is connected.
+	Node          string `protobuf:"bytes,8,opt,name=node,proto3" json:"node,omitempty"`
+	RemoteNode    string `protobuf:"bytes,9,opt,name=remote_node,json=remoteNode,proto3" json:"remote_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,6 +1749,20 @@ func (x *LinkStatus) GetDrainSeconds() float64 {
 		return *x.DrainSeconds
 	}
 	return 0
+}
+
+func (x *LinkStatus) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *LinkStatus) GetRemoteNode() string {
+	if x != nil {
+		return x.RemoteNode
+	}
+	return ""
 }
 
 type InitRequest struct {
@@ -1996,7 +2013,7 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x0fsource_position\x18\x03 \x01(\x04R\x0esourcePosition\x12=\n" +
 	"\flast_contact\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vlastContact\x12*\n" +
 	"\x11events_per_second\x18\x05 \x01(\x01R\x0feventsPerSecond\x12\x12\n" +
-	"\x04fork\x18\x06 \x01(\tR\x04fork\"\xb0\x02\n" +
+	"\x04fork\x18\x06 \x01(\tR\x04fork\"\xe5\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x1c\n" +
@@ -2005,7 +2022,10 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x12confirmed_position\x18\x04 \x01(\x04R\x11confirmedPosition\x12\x18\n" +
 	"\abacklog\x18\x05 \x01(\x04R\abacklog\x12*\n" +
 	"\x11events_per_second\x18\x06 \x01(\x01R\x0feventsPerSecond\x12(\n" +
-	"\rdrain_seconds\x18\a \x01(\x01H\x00R\fdrainSeconds\x88\x01\x01B\x10\n" +
+	"\rdrain_seconds\x18\a \x01(\x01H\x00R\fdrainSeconds\x88\x01\x01\x12\x12\n" +
+	"\x04node\x18\b \x01(\tR\x04node\x12\x1f\n" +
+	"\vremote_node\x18\t \x01(\tR\n" +
+	"remoteNodeB\x10\n" +
 	"\x0e_drain_seconds\"\r\n" +
 	"\vInitRequest\")\n" +
 	"\x13RemoveMemberRequest\x12\x12\n" +

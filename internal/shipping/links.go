@@ -155,7 +155,7 @@ func (l *linkSet) buildReports(hasQuorum bool) (reports []plan.LinkReport) {
 		if carried.IsRetired() {
 			continue
 		}
-		report := plan.LinkReport{LinkID: carried.ID, Degraded: !hasQuorum, Suspect: carried.IsSuspect()}
+		report := plan.LinkReport{LinkID: carried.ID, RemoteNode: carried.Remote.Node, Degraded: !hasQuorum, Suspect: carried.IsSuspect()}
 		if advertisement := carried.Advertisement(); advertisement != nil {
 			report.Open, report.Degraded = true, !hasQuorum || !advertisement.HasQuorum
 			for _, offer := range advertisement.Offers {

@@ -122,7 +122,7 @@ func (s *Shipper) Mirror(realm string) (api.MirrorStatus, bool) {
 
 // Links returns the status of each uplink and of each realm that dials this one, sorted by realm.
 func (s *Shipper) Links() []api.LinkStatus {
-	view, mirrors, end := s.view.Load(), s.mirrors.list(), s.store.OwnLog().End()
+	connected, mirrors, end := s.view.Load().MapConnectedLinks(), s.mirrors.list(), s.store.OwnLog().End()
 	statuses := make([]api.LinkStatus, 0, len(mirrors))
 	s.status.mutex.Lock()
 	defer s.status.mutex.Unlock()
@@ -134,11 +134,14 @@ func (s *Shipper) Links() []api.LinkStatus {
 		}
 		meters := s.status.meters[realm]
 		status := api.LinkStatus{
-			Realm: realm, Connected: found && view.IsConnected(realm), ConfirmedPosition: contact.Confirmed,
+			Realm: realm, ConfirmedPosition: contact.Confirmed,
 			Backlog: uint64(end - min(end, contact.Confirmed)), EventsPerSecond: max(0, meters.confirmed.Rate()),
 		}
 		if found {
 			status.LastContact = &contact.Time
+		}
+		if carried, isConnected := connected[realm]; found && isConnected {
+			status.Connected, status.Node, status.RemoteNode = true, carried.Node, carried.RemoteNode
 		}
 		if drainRate := -meters.backlog.Rate(); status.Backlog == 0 {
 			status.DrainSeconds = new(0.0)

@@ -152,12 +152,16 @@ func readLinkID(reader *codec.Reader) LinkID {
 }
 
 func appendLink(buffer []byte, link LinkReport) []byte {
-	buffer = appendFlags(appendLinkID(buffer, link.LinkID), link.Open, link.Degraded, link.Suspect)
+	buffer = codec.AppendBytes(appendLinkID(buffer, link.LinkID), link.RemoteNode)
+	buffer = appendFlags(buffer, link.Open, link.Degraded, link.Suspect)
 	return appendList(buffer, link.Offers, appendOffer)
 }
 
 func readLink(reader *codec.Reader) LinkReport {
-	return LinkReport{LinkID: readLinkID(reader), Open: reader.Bool(), Degraded: reader.Bool(), Suspect: reader.Bool(), Offers: readList(reader, readOffer)}
+	return LinkReport{
+		LinkID: readLinkID(reader), RemoteNode: reader.Text(),
+		Open: reader.Bool(), Degraded: reader.Bool(), Suspect: reader.Bool(), Offers: readList(reader, readOffer),
+	}
 }
 
 func appendOffer(buffer []byte, offer Offer) []byte {

@@ -63,6 +63,7 @@ type LinkID struct {
 // LinkReport describes a link that a node carries.
 type LinkReport struct {
 	LinkID
+	RemoteNode string
 	// Open is true once the other end has sent its first Advertisement.
 	Open bool
 	// Degraded is true if the node at either end is cut off from its realm's majority.

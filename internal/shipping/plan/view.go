@@ -79,14 +79,15 @@ func (v *View) FindReport(node string) *Report {
 	return nil
 }
 
-// IsConnected reports whether any node has a link with realm that is answering.
-func (v *View) IsConnected(realm string) bool {
+// MapConnectedLinks returns, by remote realm, the preferred link that is answering.
+func (v *View) MapConnectedLinks() map[string]CarriedLink {
+	links := map[string]CarriedLink{}
 	for link := range v.Links() {
-		if link.Realm == realm && link.Open && !link.Suspect {
-			return true
+		if best, found := links[link.Realm]; link.Open && !link.Suspect && (!found || compareLinks(link, best) > 0) {
+			links[link.Realm] = link
 		}
 	}
-	return false
+	return links
 }
 
 // RelayDistance returns the Distance with which this realm offers its mirror of origin.
