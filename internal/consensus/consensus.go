@@ -1,13 +1,25 @@
 // Package consensus replicates the commands of one realm with Raft.
+//
+// Package core makes the decisions, package disk stores them, package mesh
+// carries messages and package wire defines the formats. A Node connects them
+// with goroutines; a simulator calls Load and drives the same parts itself.
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/consensus/core"
+	"github.com/kolvana/realmlog/internal/consensus/disk"
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/storage/wal"
 	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/internal/vfs"
 )
@@ -23,48 +35,99 @@ type (
 	Status = core.Status
 )
 
-// StateMachine is the replicated state.
+// StateMachine is the replicated state. Its methods are called one at a time and
+// may block. An error ends the node, except that Checkpoint, its sync function
+// and Install are retried after syscall.ENOSPC.
 type StateMachine interface {
+	// Restore is called by Open with the manifest of the last checkpoint, or nil
+	// for the initial state. It returns codec.ErrCorrupt if the local files cannot
+	// reach that checkpoint. Restore(nil) and Install then follow.
 	Restore(manifest []byte) error
+	// Apply applies committed entries in order.
 	Apply(entries []Entry) error
+	// Checkpoint quickly captures the state. The function sync makes it durable,
+	// and runs concurrently with later calls of Apply.
 	Checkpoint() (manifest []byte, sync func() error, err error)
+	// CheckpointRecorded reports that no later Restore gets an older manifest. It also follows Install.
 	CheckpointRecorded(manifest []byte)
+	// Install durably advances the state to manifest, which another node's
+	// Checkpoint returned. If it is canceled, the next call is Install again,
+	// possibly with an older manifest that is still ahead of the last Apply.
 	Install(ctx context.Context, manifest []byte) error
 }
 
-// Config configures a Node. A zero duration or threshold selects the default.
+// Config configures a Node.
 type Config struct {
 	FS vfs.FS
 	// Directory belongs to this package alone: DATA_DIRECTORY/raft.
 	Directory string
 	Realm     string
 	Node      string
-	Members   []api.Member
-	Network   transport.Network
-	Machine   StateMachine
+	// Members includes Node. It is the membership that Found founds, and how an empty node finds its peers.
+	Members []api.Member
+	Network transport.Network
+	Machine StateMachine
 	// Now is the wall clock; nil selects time.Now.
 	Now func() time.Time
+	// Logger is nil for slog.Default.
+	Logger *slog.Logger
 
+	// These fields are described in core.Config. Zero selects the default.
 	HeartbeatInterval time.Duration
 	ElectionTimeout   time.Duration
+	GracePeriod       time.Duration
 	CheckpointBytes   int64
 	CheckpointEntries int
+
+	WAL wal.Options
 }
 
-var errUnimplemented = errors.New("consensus is not implemented yet")
+func (c Config) validateMembers() error {
+	if len(c.Members) > core.MaxMemberCount {
+		return fmt.Errorf("members lists %d nodes; the limit is %d", len(c.Members), core.MaxMemberCount)
+	}
+	ids := map[uint64]bool{}
+	for _, member := range c.Members {
+		if member.Name == "" || ids[wire.NodeID(member.Name)] {
+			return fmt.Errorf("member name %q is empty or listed twice", member.Name)
+		}
+		ids[wire.NodeID(member.Name)] = true
+	}
+	if !ids[wire.NodeID(c.Node)] {
+		return fmt.Errorf("members does not list this node, %q", c.Node)
+	}
+	return nil
+}
 
-// Node is one member of a realm.
-type Node struct{}
-
-func Open(Config) (*Node, error)                               { return nil, errUnimplemented }
-func (n *Node) Run(context.Context) error                      { return errUnimplemented }
-func (n *Node) Propose(...Proposal)                            {}
-func (n *Node) ReadBarrier(context.Context) error              { return errUnimplemented }
-func (n *Node) Status() Status                                 { return Status{} }
-func (n *Node) Changed() <-chan struct{}                       { return nil }
-func (n *Node) Now() time.Time                                 { return time.Now() }
-func (n *Node) Found(context.Context, []byte) error            { return errUnimplemented }
-func (n *Node) AddLearner(context.Context, api.Member) error   { return errUnimplemented }
-func (n *Node) PromoteLearner(context.Context, string) error   { return errUnimplemented }
-func (n *Node) RemoveMember(context.Context, string) error     { return errUnimplemented }
-func (n *Node) TransferLeadership(context.Context) error       { return errUnimplemented }
+// Load opens the directory, restores the state machine and returns the two parts
+// that a driver runs. It starts no goroutine and ignores Network and Now.
+func Load(config Config, random *rand.Rand) (*core.Core, *disk.Disk, error) {
+	if err := config.validateMembers(); err != nil {
+		return nil, nil, err
+	}
+	logger := cmp.Or(config.Logger, slog.Default())
+	storage, stored, err := disk.Open(disk.Options{
+		FS: config.FS, Directory: config.Directory, Realm: config.Realm, Node: config.Node, Logger: logger, WAL: config.WAL,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	var manifest []byte
+	if stored.Checkpoint != nil {
+		manifest = stored.Checkpoint.Manifest
+	}
+	err = config.Machine.Restore(manifest)
+	machineLost := manifest != nil && errors.Is(err, codec.ErrCorrupt)
+	if machineLost {
+		logger.Error("the store cannot reach its checkpoint; this node votes once it has fetched it from its peers", "error", err)
+		err = config.Machine.Restore(nil)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("restore the last checkpoint: %w", err), storage.Close())
+	}
+	return core.New(core.Config{
+		Node: config.Node, Members: config.Members, Random: random, Logger: logger,
+		HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout, GracePeriod: config.GracePeriod,
+		CheckpointBytes: config.CheckpointBytes, CheckpointEntries: config.CheckpointEntries,
+	}, stored, machineLost), storage, nil
+}

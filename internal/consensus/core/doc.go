@@ -1,2 +1,13 @@
-// Package core makes every decision of the consensus protocol, without I/O, goroutines or clocks.
+// Package core makes every decision of the consensus protocol, without I/O,
+// goroutines or clocks. The production driver and the simulator both run it.
+//
+// A caller serializes all use of a Core, in steps of this form:
+//
+//	core.Advance(monotonic, wall)
+//	core.Receive(...)       // or any other inputs, or none when a timer fires
+//	output := core.Flush()  // send its messages and fail its proposals
+//
+// Two workers pull slow work when Output announces it, so that a group is
+// whatever arrived during the previous one. The disk worker calls TakeWrite and
+// FinishWrite. The state machine worker calls TakeTask and FinishTask.
 package core

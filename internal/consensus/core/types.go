@@ -39,6 +39,8 @@ type Status struct {
 	Term   uint64
 	// RealmID is empty until the node knows that its realm is founded.
 	RealmID string
+	// Founded is true if RealmID is set.
+	Founded bool
 	// Confirmed is true once the node has applied an entry that it proposed in this boot.
 	Confirmed bool
 	// Damaged is true while the node is known to have lost data. It must not answer even stale reads.
@@ -54,8 +56,33 @@ type Status struct {
 	AppliedIndex RaftIndex
 	// SyncLatency is the recent duration of a WAL write.
 	SyncLatency time.Duration
-	// CommitLatency is the recent time from appending an entry on this node to having applied it.
+	// CommitLatency is the recent time from sending a group of this node's proposals to applying it.
 	CommitLatency time.Duration
 	// ElectionCount is the count of terms in which this process has seen a leader.
 	ElectionCount uint64
+	// LogBytes is the memory that the Raft log takes.
+	LogBytes int64
+}
+
+// Future is the outcome of a read barrier or an administrative request. Unlike
+// the Core, it is safe for concurrent use.
+type Future struct {
+	done chan struct{}
+	err  error
+}
+
+func newFuture() *Future { return &Future{done: make(chan struct{})} }
+
+// Done is closed when the outcome is known.
+func (f *Future) Done() <-chan struct{} { return f.done }
+
+// Err returns nil or an *api.Error. Call it only after Done is closed.
+func (f *Future) Err() error { return f.err }
+
+func (f *Future) resolve(err *api.Error) *Future {
+	if err != nil {
+		f.err = err
+	}
+	close(f.done)
+	return f
 }

@@ -1,0 +1,150 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+)
+
+// maxApplyBytes bounds the entries of one TaskApply.
+const maxApplyBytes = 1 << 20
+
+// TaskKind names the method of the state machine that a Task calls.
+type TaskKind int
+
+// Task kinds.
+const (
+	// TaskNone means that there is no work. It needs no FinishTask.
+	TaskNone TaskKind = iota
+	// TaskApply applies Task.Entries.
+	TaskApply
+	// TaskCheckpoint captures the state. After FinishTask the caller makes it
+	// durable, concurrently with later tasks, and calls FinishCheckpoint or AbortCheckpoint.
+	TaskCheckpoint
+	// TaskCheckpointRecorded reports that a restart would begin at Task.Manifest.
+	TaskCheckpointRecorded
+	// TaskInstall durably replaces the state by Task.Manifest. If it does not
+	// complete, the caller ends it with AbortInstall in place of FinishTask.
+	TaskInstall
+)
+
+// Task is work for the state machine.
+type Task struct {
+	Kind     TaskKind
+	Entries  []Entry
+	Manifest []byte
+}
+
+// applier schedules the state machine's work, one task at a time.
+type applier struct {
+	running TaskKind
+	// takenIndex is what appliedIndex becomes when the running TaskApply ends.
+	appliedIndex, takenIndex uint64
+	// confirmsNonce is the proposer of the last own batch given to the state machine.
+	confirmsNonce uint64
+
+	checkpointPhase checkpointPhase
+	// checkpoint is the one in progress.
+	checkpoint     wire.Checkpoint
+	lastCheckpoint time.Duration
+	// checkpointRetry is the time before which no checkpoint starts.
+	checkpointRetry time.Duration
+
+	// install is the snapshot that must be installed before any further entry is applied.
+	install *wire.Checkpoint
+	// runningInstall is that of the running TaskInstall.
+	runningInstall *wire.Checkpoint
+	// machineLost means that the state machine is behind this node's own checkpoint.
+	machineLost bool
+}
+
+// startApplier positions the applier at the log's checkpoint.
+func (c *Core) startApplier(machineLost bool) {
+	if machineLost {
+		c.applier.install, c.applier.machineLost = new(c.log.checkpoint), true
+	} else {
+		c.applier.appliedIndex = c.log.checkpoint.Index
+	}
+}
+
+func (c *Core) selectTask() TaskKind {
+	switch a := &c.applier; {
+	case a.running != TaskNone || c.stopped:
+		return TaskNone
+	case a.checkpointPhase == checkpointRecorded:
+		return TaskCheckpointRecorded
+	case a.install != nil && a.checkpointPhase == checkpointIdle:
+		return TaskInstall
+	case a.install != nil:
+		return TaskNone
+	case c.isCheckpointDue():
+		return TaskCheckpoint
+	case a.appliedIndex < c.log.scannedIndex:
+		return TaskApply
+	}
+	return TaskNone
+}
+
+// TakeTask returns the state machine's next task.
+func (c *Core) TakeTask() Task {
+	a := &c.applier
+	task := Task{Kind: c.selectTask()}
+	switch task.Kind {
+	case TaskNone:
+		return task
+	case TaskApply:
+		task.Entries = c.takeEntries()
+	case TaskCheckpoint:
+		c.startCheckpoint()
+	case TaskCheckpointRecorded:
+		a.checkpointPhase, task.Manifest = checkpointIdle, a.checkpoint.Manifest
+	case TaskInstall:
+		a.runningInstall, task.Manifest = a.install, a.install.Manifest
+	}
+	a.running = task.Kind
+	return task
+}
+
+// FinishTask tells the Core that the task from TakeTask has succeeded.
+func (c *Core) FinishTask() {
+	a := &c.applier
+	finished := a.running
+	a.running = TaskNone
+	switch finished {
+	case TaskApply:
+		a.appliedIndex = a.takenIndex
+		if a.confirmsNonce == c.recovery.nonce && !c.recovery.confirmed {
+			c.confirmBoot()
+		}
+	case TaskInstall:
+		c.finishInstall(*a.runningInstall)
+	}
+	c.completeReads()
+}
+
+func (c *Core) takeEntries() (entries []Entry) {
+	a := &c.applier
+	for a.takenIndex = a.appliedIndex; a.takenIndex < c.log.scannedIndex && c.log.countBytes(a.appliedIndex, a.takenIndex) < maxApplyBytes; a.takenIndex++ {
+		stored := c.log.entryAt(a.takenIndex + 1)
+		c.requeueLost(func(sent *batch) bool { return sent.term < stored.GetTerm() })
+		if stored.GetType() != raftpb.EntryNormal || len(stored.GetData()) == 0 {
+			continue
+		}
+		payload, err := wire.DecodePayload(stored.GetData())
+		if err != nil {
+			c.failNode(fmt.Errorf("decode Raft entry %d: %w", stored.GetIndex(), err))
+			break
+		}
+		claimed := c.claimProposals(payload)
+		if len(payload.Commands) > 0 || stored.GetIndex() == foundingEntryIndex {
+			entries = append(entries, Entry{
+				Index: RaftIndex(stored.GetIndex()), Time: payload.Time, RealmID: c.formatRealmID(),
+				Commands: payload.Commands, Proposals: claimed,
+			})
+		}
+	}
+	return entries
+}

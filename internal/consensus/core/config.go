@@ -1,0 +1,72 @@
+package core
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// Config configures a Core. A zero duration or threshold selects its default.
+type Config struct {
+	Node string
+	// Members is the membership to found, and how an empty node finds its peers.
+	Members []api.Member
+	// Random must differ between boots: it yields the boot nonce and realm IDs.
+	Random *rand.Rand
+	Logger *slog.Logger
+
+	HeartbeatInterval time.Duration
+	// ElectionTimeout is the silence after which a follower abandons its leader.
+	ElectionTimeout time.Duration
+	// GracePeriod is the silence after which recovery stops waiting for a peer.
+	GracePeriod time.Duration
+	// A checkpoint is due after CheckpointBytes or CheckpointEntries have been applied.
+	CheckpointBytes   int64
+	CheckpointEntries int
+}
+
+func (c Config) withDefaults() Config {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 125*time.Millisecond)
+	c.ElectionTimeout = max(cmp.Or(c.ElectionTimeout, 800*time.Millisecond), 3*c.HeartbeatInterval)
+	c.GracePeriod = cmp.Or(c.GracePeriod, 5*time.Second)
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 64<<20)
+	c.CheckpointEntries = cmp.Or(c.CheckpointEntries, 20_000)
+	return c
+}
+
+// Size limits.
+const (
+	// MaxCommandBytes is the size of the largest command.
+	MaxCommandBytes = 16 << 20
+	// MaxMessageBytes bounds an encoded message. An entry holds at most two oversized batches.
+	MaxMessageBytes = 2*MaxCommandBytes + 8*fullBatchBytes
+	// fullBatchBytes is the size at which a group stops waiting for the previous one.
+	fullBatchBytes = 256 << 10
+	// maxAdmittedCount and maxAdmittedBytes bound the unresolved proposals of one node.
+	maxAdmittedCount = 1 << 16
+	maxAdmittedBytes = 48 << 20
+	// maxBacklogBytes bounds the unsynced entries, the unapplied entries and the forwarded batches.
+	maxBacklogBytes = 64 << 20
+	// maxInflightBytes and maxInflightMessages bound what one follower has not acknowledged.
+	maxInflightBytes    = 16 << 20
+	maxInflightMessages = 1024
+)
+
+// Timeouts and intervals.
+const (
+	// leaderWaitTimeout is how long requests wait on a node that cannot serve them.
+	leaderWaitTimeout = 2500 * time.Millisecond
+	// queueTimeout is the age at which a proposal that is not in flight is refused.
+	queueTimeout = 5 * time.Second
+	// requestTimeout ends a proposal in flight, a read barrier or an administrative request.
+	requestTimeout = 10 * time.Second
+	// retryInterval is the silence after which a message to the leader is presumed lost.
+	retryInterval = 500 * time.Millisecond
+	probeInterval = time.Second
+	// contactTimeout is the age up to which a peer's answer shows that it is reachable.
+	contactTimeout = 3 * probeInterval
+)

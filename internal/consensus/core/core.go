@@ -1,0 +1,235 @@
+package core
+
+import (
+	"errors"
+	"time"
+
+	"github.com/google/uuid"
+	"go.etcd.io/raft/v3"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+)
+
+// Core is the protocol state of one node in one boot.
+type Core struct {
+	config Config
+	id     uint64
+	// now is the time on which every timeout runs. It advances with the monotonic
+	// clock, but by at most two heartbeat intervals per step, so a node that was
+	// paused or descheduled does not take that time for silence of its peers.
+	now      time.Duration
+	nextTick time.Duration
+	clock    realmClock
+
+	// state is written to the WAL; its slices, maps and pointers are replaced, never modified.
+	state wire.State
+	log   memoryLog
+	// raft is nil until this boot is registered.
+	raft *raft.RawNode
+	role raft.StateType
+	// leader is the Raft ID of the current leader, or raft.None.
+	leader uint64
+	// peers is a slice, so that iteration is deterministic.
+	peers     []*peer
+	nextProbe time.Duration
+
+	recovery   recovery
+	election   election
+	leadership leadership
+	proposals  proposals
+	reads      reads
+	writer     writer
+	applier    applier
+	requests   []*request
+	founding   *foundingAttempt
+	status     statusCache
+
+	// lastServing is the last time at which the node could serve, or made progress toward it.
+	lastServing time.Duration
+	stopped     bool
+	output      Output
+}
+
+// Envelope is a message with its destination.
+type Envelope struct {
+	To      string
+	Address string
+	Message wire.Message
+}
+
+// Failure is a group of proposals on each of which the caller must call Fail(Err).
+type Failure struct {
+	Proposals []Proposal
+	Err       error
+}
+
+// Output is the work that a step produced.
+type Output struct {
+	// Messages may be lost, delayed or reordered. The slice is valid until the next step.
+	Messages []Envelope
+	Failures []Failure
+	// HasWrite and HasTask announce work for TakeWrite and TakeTask.
+	HasWrite, HasTask bool
+	// CancelInstall asks to end the running TaskInstall early.
+	CancelInstall bool
+	// StatusChanged reports a change of Status other than its indexes and latencies.
+	StatusChanged bool
+	// TimerDelay is the longest time until the next step.
+	TimerDelay time.Duration
+	// Err is fatal to the node.
+	Err error
+}
+
+// New returns the Core of a node whose WAL folds to stored, and takes ownership
+// of stored. The parameter machineLost means that the state machine could not
+// be restored to stored.Checkpoint and is in its initial state.
+func New(config Config, stored *wire.Record, machineLost bool) *Core {
+	c := &Core{config: config.withDefaults(), id: wire.NodeID(config.Node), state: *stored.State}
+	if stored.Checkpoint != nil {
+		c.log.reset(*stored.Checkpoint)
+	}
+	c.log.append(stored.Entries)
+	c.log.hardState = stored.HardState
+	c.writer = writer{version: stored.Version, durableVersion: stored.Version, durableState: stored.State, durableIndex: c.log.lastIndex()}
+	c.clock.anchorOffset = c.log.findLastTime()
+	c.startApplier(machineLost)
+	c.restartRecovery()
+	c.updatePeers()
+	c.scanCommitted()
+	return c
+}
+
+// Advance begins a step. The parameter monotonic is the time since New.
+func (c *Core) Advance(monotonic time.Duration, wall time.Time) {
+	c.now += min(monotonic-c.clock.monotonic, 2*c.config.HeartbeatInterval)
+	c.clock.monotonic, c.clock.wall = monotonic, wall
+}
+
+// Flush ends a step.
+func (c *Core) Flush() Output {
+	if c.stopped {
+		output := Output{Failures: c.output.Failures, TimerDelay: time.Hour}
+		c.output = Output{}
+		return output
+	}
+	c.drainRaft()
+	if c.canServe() {
+		c.lastServing = c.now
+	}
+	if c.now >= c.nextTick {
+		c.tick()
+	}
+	c.runElectionTimer()
+	c.sendProposals()
+	c.sendReads()
+	c.drainRaft()
+	deadline := min(c.nextTick, c.election.deadline, c.sendDeferredCommits())
+
+	output := c.output
+	output.HasWrite, output.HasTask = c.writer.hasWork(), c.selectTask() != TaskNone
+	output.StatusChanged, output.TimerDelay = c.refreshStatus(), deadline-c.now
+	c.output = Output{Messages: output.Messages[:0]}
+	return output
+}
+
+func (c *Core) tick() {
+	c.nextTick = c.now + c.config.HeartbeatInterval
+	c.probePeers()
+	c.advanceRecovery()
+	c.advanceFounding(true)
+	if c.isLeader() {
+		c.tickLeader()
+	}
+	c.retryRequests()
+	c.drainRaft()
+	c.expireProposals()
+	c.expireReads()
+	c.compactLog()
+	c.decayLatencies()
+}
+
+// Receive handles a message from the node called from.
+func (c *Core) Receive(from string, message wire.Message) {
+	sender := c.admitPeer(from)
+	if c.stopped || sender == nil {
+		return
+	}
+	sender.lastMessage = c.now
+	if prepared := c.state.Prepared; prepared != nil && prepared.RealmID == message.RealmID {
+		c.commitFounding()
+	}
+	sameRealm := c.hasRealm() && message.RealmID == c.state.RealmID
+	c.setForeign(sender, c.hasRealm() && !sameRealm && message.RealmID != uuid.Nil)
+	if sender.foreign {
+		c.answerForeignProbe(sender, message)
+		return
+	}
+	if sameRealm {
+		c.observeHeader(sender, message.Header)
+	}
+	if message.Control != nil {
+		c.receiveControl(sender, message.Header, message.Control)
+	}
+	if !sameRealm || c.raft == nil || !c.hasCurrentEpochs(sender, message.Header) {
+		return
+	}
+	switch {
+	case message.Raft != nil:
+		c.receiveRaft(sender, message.Header, message.Raft)
+	case message.Forward != nil:
+		c.receiveForward(sender, message.Forward)
+	case message.Control.Snapshot != nil:
+		c.receiveSnapshot(sender, message.Control.Snapshot)
+	}
+}
+
+// receiveControl handles the messages that need neither a realm nor a registered boot.
+func (c *Core) receiveControl(sender *peer, header wire.Header, control *wire.Control) {
+	switch {
+	case control.Probe != nil:
+		c.receiveProbe(sender, header, control.Probe)
+	case control.Answer != nil:
+		c.receiveAnswer(sender, header, control.Answer)
+	case control.Prepare != nil:
+		c.receivePrepare(control.Prepare)
+	case control.Request != nil:
+		c.serveRequest(sender.name, *control.Request)
+	case control.Response != nil:
+		c.receiveResponse(*control.Response)
+	}
+}
+
+// ReportUnreachable tells the Core that the node called name refused a
+// connection. It is a hint that shortens a failover, and harmless if wrong.
+func (c *Core) ReportUnreachable(name string) {
+	if unreachable := c.findPeer(name); unreachable != nil && c.raft != nil {
+		unreachable.refused = true
+		c.raft.ReportUnreachable(unreachable.id)
+		c.suspectLeader(unreachable.id)
+	}
+}
+
+// Stop ends every pending request. The Core refuses all later ones.
+func (c *Core) Stop() {
+	c.stopped = true
+	c.failWaiting(c.newUnavailableError())
+	c.abandonInFlight("the node is shutting down")
+	c.failReads(c.newUnavailableError())
+	c.finishRequests(func(*request) (bool, *api.Error) {
+		return true, api.Errorf(api.CodeOutcomeUnknown, "node %s is shutting down", c.config.Node)
+	})
+}
+
+func (c *Core) hasRealm() bool { return c.state.RealmID != uuid.Nil }
+
+func (c *Core) isLeader() bool { return c.role == raft.StateLeader }
+
+func (c *Core) term() uint64 { return c.log.hardState.Term }
+
+func (c *Core) failNode(err error) { c.output.Err = errors.Join(c.output.Err, err) }
+
+// drawDuration returns a random duration in [0, limit].
+func (c *Core) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(c.config.Random.Int64N(int64(limit) + 1))
+}

@@ -1,0 +1,163 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+)
+
+// election replaces Raft's election timer, which cannot be seeded, and withholds
+// votes from Raft until their senders form a sufficient set.
+//
+// At the deadline a follower first forgets its leader, which lets it grant
+// PreVotes. The voters then campaign one after another in membership order, so a
+// split vote is rare although the timeout itself is not randomized.
+type election struct {
+	deadline time.Duration
+	// failureCount is the count of campaigns since a leader was last known.
+	failureCount int
+	// abstainUntil is the time before which this node does not campaign.
+	abstainUntil time.Duration
+	// votes are the grants and abstentions of the current campaign phase.
+	votes []vote
+}
+
+type vote struct {
+	voter   string
+	header  wire.Header
+	message *raftpb.Message
+}
+
+func (c *Core) canCampaign() bool {
+	member, found := c.log.membership.Find(c.config.Node)
+	return found && !member.Learner && !c.isDamaged() && c.now >= c.election.abstainUntil
+}
+
+func (c *Core) runElectionTimer() {
+	e := &c.election
+	if c.now < e.deadline {
+		return
+	}
+	e.deadline = c.now + c.config.ElectionTimeout
+	switch {
+	case c.raft == nil || c.isLeader():
+	case c.leader != raft.None:
+		c.suspectLeader(c.leader)
+	case !c.canCampaign() || c.measureWriteAge() > c.config.HeartbeatInterval:
+		// On a stalled disk the node's own vote would not become durable.
+		e.deadline = c.now + c.config.HeartbeatInterval + c.drawDuration(c.config.HeartbeatInterval)
+	default:
+		e.failureCount++
+		retryDelay := min(time.Duration(e.failureCount)*c.config.HeartbeatInterval, c.config.ElectionTimeout)
+		e.deadline, e.votes = c.now+retryDelay+c.drawDuration(retryDelay), nil
+		_ = c.raft.Campaign() // It returns nil also when it declines.
+		c.drainRaft()
+	}
+}
+
+// suspectLeader starts an election if suspect is the leader of this follower.
+func (c *Core) suspectLeader(suspect uint64) {
+	if c.leader == suspect {
+		_ = c.raft.ForgetLeader() // It cannot fail with ReadOnlySafe.
+		c.drainRaft()
+		c.scheduleCampaign(suspect)
+	}
+}
+
+// scheduleCampaign sets the deadline by this node's rank among the voters other than suspect.
+func (c *Core) scheduleCampaign(suspect uint64) {
+	rank := 0
+	for _, name := range c.log.membership.Voters() {
+		if name == c.config.Node {
+			break
+		}
+		if wire.NodeID(name) != suspect && c.isReachable(name) {
+			rank++
+		}
+	}
+	// Even the first candidate waits, so that the others have forgotten the leader too.
+	slot := c.config.ElectionTimeout / 25
+	c.election.deadline = c.now + slot/3 + time.Duration(rank)*slot + c.drawDuration(slot/4)
+	c.election.failureCount = 0
+}
+
+// postponeCampaign gives a candidate the time that the voters' disks need.
+func (c *Core) postponeCampaign() {
+	latencies := []time.Duration{c.estimateSyncLatency()}
+	for _, name := range c.log.membership.Voters() {
+		if voter := c.findPeer(name); voter != nil && c.isReachable(name) {
+			latencies = append(latencies, voter.answer.SyncLatency)
+		}
+	}
+	slices.Sort(latencies)
+	// After each failure the campaign waits for one more voter, as it may need all of them.
+	latency := latencies[min(len(c.log.membership.Members)/2+max(0, c.election.failureCount-1), len(latencies)-1)]
+	delay := c.config.ElectionTimeout/2 + 3*min(latency, c.config.GracePeriod)
+	c.election.deadline = c.now + delay + c.drawDuration(c.config.ElectionTimeout/2)
+}
+
+func (c *Core) restartElectionTimer(previous raft.StateType) {
+	c.election.votes = nil
+	if previous == raft.StateLeader {
+		c.election.deadline, c.election.failureCount = c.now+c.config.ElectionTimeout, 0
+	}
+}
+
+// receiveVoteRequest makes a damaged node abstain: its rejection carries wire.FlagDamaged.
+func (c *Core) receiveVoteRequest(candidate *peer, request *raftpb.Message) {
+	if !c.isDamaged() {
+		c.stepRaft(request)
+		return
+	}
+	responseType := raftpb.MsgVoteResp
+	if request.GetType() == raftpb.MsgPreVote {
+		responseType = raftpb.MsgPreVoteResp
+	}
+	c.sendRaft(&raftpb.Message{Type: &responseType, To: &candidate.id, Term: request.Term, Reject: new(true)})
+}
+
+func (c *Core) receiveVote(voter string, header wire.Header, response *raftpb.Message) {
+	if response.GetReject() && !header.Flags.Has(wire.FlagDamaged) {
+		c.stepRaft(response)
+		return
+	}
+	isCurrentVote := c.role == raft.StateCandidate && response.GetType() == raftpb.MsgVoteResp && response.GetTerm() == c.term()
+	isCurrentPreVote := c.role == raft.StatePreCandidate && response.GetType() == raftpb.MsgPreVoteResp && response.GetTerm() == c.term()+1
+	if !isCurrentVote && !isCurrentPreVote {
+		return
+	}
+	e := &c.election
+	e.votes = slices.DeleteFunc(e.votes, func(earlier vote) bool {
+		return earlier.voter == voter || !c.isCurrentEpoch(wire.NodeID(earlier.voter), earlier.header)
+	})
+	e.votes = append(e.votes, vote{voter: voter, header: header, message: response})
+	if !c.hasWonVotes() {
+		return
+	}
+	for _, counted := range e.votes {
+		if !counted.header.Flags.Has(wire.FlagDamaged) {
+			c.stepRaft(counted.message)
+		}
+	}
+	e.votes = nil
+}
+
+func (c *Core) hasWonVotes() bool {
+	findFlags := func(name string) (wire.Flags, bool) {
+		for _, received := range c.election.votes {
+			if received.voter == name {
+				return received.header.Flags, true
+			}
+		}
+		return 0, false
+	}
+	hasGranted := func(name string) bool {
+		flags, found := findFlags(name)
+		return found && !flags.Has(wire.FlagDamaged)
+	}
+	return hasGranted(c.config.Node) && c.log.membership.HasMajority(hasGranted) && c.isSufficient(c.log.membership, findFlags)
+}

@@ -1,0 +1,155 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+)
+
+// MaxMemberCount bounds the voters and learners of a realm.
+const MaxMemberCount = 32
+
+func decodeMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChange, wire.Membership, error) {
+	change := &raftpb.ConfChange{}
+	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+		return nil, wire.Membership{}, err
+	}
+	members, err := wire.DecodeMembers(change.GetContext())
+	return change, wire.Membership{Index: entry.GetIndex(), Members: members}, err
+}
+
+// scanCommitted puts committed membership changes into effect, without waiting for the state machine.
+func (c *Core) scanCommitted() {
+	for l := &c.log; l.scannedIndex < l.hardState.Commit; l.scannedIndex++ {
+		entry := l.entryAt(l.scannedIndex + 1)
+		if entry.GetType() != raftpb.EntryConfChange {
+			continue
+		}
+		change, membership, err := decodeMembershipChange(entry)
+		if err != nil {
+			c.failNode(fmt.Errorf("decode the membership change in Raft entry %d: %w", entry.GetIndex(), err))
+			return
+		}
+		l.membership = membership
+		if c.raft != nil {
+			c.raft.ApplyConfChange(change)
+		}
+		// The commit index is written, so that a restart does not return to the previous membership.
+		c.persistState()
+		c.learnMembership(membership)
+	}
+}
+
+// learnMembership records a committed membership, from the log or from a peer.
+func (c *Core) learnMembership(membership wire.Membership) {
+	if membership.Index > c.state.Membership.Index {
+		c.state.Membership = membership
+		c.persistState()
+	}
+	c.updatePeers()
+	c.finishRequests(func(pending *request) (bool, *api.Error) {
+		return isChangeDone(c.state.Membership, pending.Request), nil
+	})
+}
+
+// ChangeMembership adds member as a learner, or promotes or removes the member
+// with its name. The caller passes a ReadBarrier first, so that the checks see
+// the current membership.
+func (c *Core) ChangeMembership(operation wire.Operation, member api.Member) *Future {
+	change := wire.Request{Operation: operation, Member: member}
+	_, found := c.state.Membership.Find(member.Name)
+	switch refusal := c.checkAvailable(); {
+	case refusal != nil:
+		return newFuture().resolve(refusal)
+	case !found && operation != wire.OperationAdd:
+		return newFuture().resolve(newUnknownMemberError(member.Name))
+	case isChangeDone(c.state.Membership, change):
+		return newFuture().resolve(nil)
+	}
+	return c.startRequest(change)
+}
+
+func newUnknownMemberError(name string) *api.Error {
+	return api.Errorf(api.CodeNotFound, "node %q is not a member of the realm; see `realmlog member list`", name)
+}
+
+func isChangeDone(membership wire.Membership, change wire.Request) bool {
+	member, found := membership.Find(change.Member.Name)
+	switch change.Operation {
+	case wire.OperationAdd:
+		member.Learner = change.Member.Learner
+		return found && member.Member == change.Member
+	case wire.OperationPromote:
+		return found && !member.Learner
+	case wire.OperationRemove:
+		return !found
+	default:
+		return false
+	}
+}
+
+// serveMembershipChange proposes change, refuses it, or ignores it so that the requester retries.
+func (c *Core) serveMembershipChange(change wire.Request) *api.Error {
+	current := c.log.membership
+	if !c.isLeader() || change.Term != c.term() || change.MembershipIndex != current.Index || !c.log.hasCommitInTerm() ||
+		c.leadership.transferring || c.leadership.changeIndex > c.log.scannedIndex {
+		return nil
+	}
+	changeType, members, refusal := c.planMembershipChange(change)
+	if refusal != nil {
+		return refusal
+	}
+	if change.Operation != wire.OperationAdd && !(wire.Membership{Members: members}).HasMajority(c.isHealthy) {
+		return api.Errorf(api.CodeFailedPrecondition, "cannot %s node %q: no majority of the resulting voters is healthy", change.Operation, change.Member.Name)
+	}
+	if change.Member.Name == c.config.Node {
+		c.TransferLeadership() // The next leader removes this node without an election timeout.
+		return nil
+	}
+	confChange := newConfChange(changeType, wire.NodeID(change.Member.Name))
+	confChange.Context = wire.EncodeMembers(members)
+	if c.raft.ProposeConfChange(confChange) == nil {
+		c.drainRaft()
+		c.leadership.changeIndex = c.log.lastIndex()
+	}
+	return nil
+}
+
+func (c *Core) planMembershipChange(change wire.Request) (raftpb.ConfChangeType, []wire.Member, *api.Error) {
+	members, name := slices.Clone(c.log.membership.Members), change.Member.Name
+	index := slices.IndexFunc(members, func(member wire.Member) bool { return wire.NodeID(member.Name) == wire.NodeID(name) })
+	switch {
+	case change.Operation == wire.OperationAdd && index >= 0:
+		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "node %q is already a member with other addresses; remove it first", members[index].Name)
+	case change.Operation == wire.OperationAdd && len(members) >= MaxMemberCount:
+		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "the realm has %d members, which is the limit", len(members))
+	case change.Operation == wire.OperationAdd:
+		change.Member.Learner = true
+		return raftpb.ConfChangeAddLearnerNode, append(members, wire.Member{Member: change.Member, Added: true}), nil
+	case index < 0:
+		return 0, nil, newUnknownMemberError(name)
+	case change.Operation == wire.OperationRemove:
+		return raftpb.ConfChangeRemoveNode, slices.Delete(members, index, index+1), nil
+	case change.Operation != wire.OperationPromote:
+		return 0, nil, api.Errorf(api.CodeInvalidArgument, "unknown membership operation %.32q", change.Operation)
+	case !c.isCaughtUp(name):
+		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "learner %q has not caught up", name)
+	}
+	members[index].Learner = false
+	return raftpb.ConfChangeAddNode, members, nil
+}
+
+func (c *Core) isCaughtUp(name string) (caughtUp bool) {
+	c.visitFollowers(func(follower *peer, progress tracker.Progress) {
+		if follower.name == name {
+			caughtUp = progress.State == tracker.StateReplicate && c.log.countBytes(progress.Match, c.log.lastIndex()) < maxInflightBytes
+		}
+	})
+	return caughtUp && c.isHealthy(name)
+}

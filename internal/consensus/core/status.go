@@ -1,0 +1,173 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+)
+
+// statusCache holds the parts of Status that allocate, and detects changes.
+type statusCache struct {
+	summary statusSummary
+	// members is nil when it and epochs must be rebuilt.
+	members []api.Member
+	epochs  map[string]uint64
+	// generation counts the rebuilds.
+	generation    uint64
+	realmID       string
+	electionCount uint64
+	leaderTerm    uint64
+}
+
+type statusSummary struct {
+	state                    api.NodeState
+	detail                   string
+	leader, term, generation uint64
+}
+
+// Status returns the node's view at the end of the last step.
+func (c *Core) Status() Status {
+	c.rebuildMembers()
+	status := Status{
+		State: c.computeNodeState(), Leader: c.findLeaderName(), Term: c.term(),
+		RealmID: c.formatRealmID(), Founded: c.hasRealm(), Confirmed: c.isConfirmed(), Damaged: c.isDamaged(),
+		Detail: c.describeUnavailability(), Members: c.status.members, Epochs: c.status.epochs,
+		CommitIndex: RaftIndex(c.log.hardState.Commit), AppliedIndex: RaftIndex(c.applier.appliedIndex),
+		SyncLatency: max(c.writer.latency.value, c.measureWriteAge()), CommitLatency: c.proposals.latency.value,
+		ElectionCount: c.status.electionCount, LogBytes: c.log.countBytes(c.log.baseIndex, c.log.lastIndex()),
+	}
+	if c.recovery.phase == phaseRegistered {
+		status.BootEpoch = c.recovery.epoch
+	}
+	return status
+}
+
+// refreshStatus reports whether the status has changed since its last call.
+func (c *Core) refreshStatus() bool {
+	s := &c.status
+	c.rebuildMembers()
+	if c.leader != raft.None && c.term() != s.leaderTerm {
+		c.config.Logger.Info("the realm has a leader", "leader", c.findLeaderName(), "term", c.term())
+		s.leaderTerm, s.electionCount = c.term(), s.electionCount+1
+	}
+	previous := s.summary
+	s.summary = statusSummary{state: c.computeNodeState(), detail: c.describeUnavailability(), leader: c.leader, term: c.term(), generation: s.generation}
+	return s.summary != previous
+}
+
+func (c *Core) rebuildMembers() {
+	s := &c.status
+	if s.members != nil {
+		return
+	}
+	membership := c.state.Membership
+	if !c.hasRealm() {
+		membership = c.buildConfiguredMembership()
+	}
+	s.members, s.epochs, s.generation = []api.Member{}, map[string]uint64{}, s.generation+1
+	for _, stored := range membership.Members {
+		member := stored.Member
+		if configured := c.findConfigured(member.Name); !stored.Added || member.Name == c.config.Node {
+			member.PeerAddress = cmp.Or(configured.PeerAddress, member.PeerAddress)
+			member.GRPCAddress = cmp.Or(configured.GRPCAddress, member.GRPCAddress)
+			member.HTTPAddress = cmp.Or(configured.HTTPAddress, member.HTTPAddress)
+		} else if known := c.findPeer(member.Name); known != nil {
+			member.PeerAddress = known.address
+		}
+		s.members, s.epochs[member.Name] = append(s.members, member), c.state.Epochs.Get(wire.NodeID(member.Name))
+	}
+	s.members = slices.Clip(s.members)
+}
+
+func (c *Core) formatRealmID() string {
+	if c.status.realmID == "" && c.hasRealm() {
+		c.status.realmID = c.state.RealmID.String()
+	}
+	return c.status.realmID
+}
+
+func (c *Core) findLeaderName() string {
+	if c.leader == c.id {
+		return c.config.Node
+	}
+	if leader := c.findPeerByID(c.leader); leader != nil {
+		return leader.name
+	}
+	return ""
+}
+
+func (c *Core) computeNodeState() api.NodeState {
+	switch {
+	case !c.isConfirmed() || c.applier.install != nil || c.stopped:
+		return api.StateRecovering
+	case c.role == raft.StateLeader:
+		return api.StateLeader
+	case c.role == raft.StateFollower:
+		return api.StateFollower
+	}
+	return api.StateCandidate
+}
+
+func (c *Core) canServe() bool {
+	return c.isConfirmed() && c.leader != raft.None && c.applier.install == nil
+}
+
+// checkAvailable returns nil if the node can serve, or is within leaderWaitTimeout of having been able to.
+func (c *Core) checkAvailable() *api.Error {
+	mayServeSoon := (c.hasRealm() || c.state.Prepared != nil) && c.now-c.lastServing < leaderWaitTimeout
+	if !c.stopped && (c.canServe() || mayServeSoon) {
+		return nil
+	}
+	return c.newUnavailableError()
+}
+
+func (c *Core) newUnavailableError() *api.Error {
+	return &api.Error{Code: api.CodeUnavailable, Message: "node " + c.config.Node + ": " + c.describeUnavailability()}
+}
+
+// describeUnavailability returns Status.Detail. It does not allocate.
+func (c *Core) describeUnavailability() string {
+	switch {
+	case c.stopped:
+		return "the node is shutting down"
+	case c.writer.diskFull:
+		return "the WAL disk is full; free space on it"
+	case c.canServe():
+		return ""
+	case !c.hasRealm():
+		return c.describeMissingRealm()
+	case !c.recovery.isMember:
+		return "the node was removed from the realm"
+	case c.applier.install != nil:
+		return "the node is fetching a snapshot from its peers"
+	case c.raft == nil && slices.ContainsFunc(c.peers, func(known *peer) bool { return known.foreign }):
+		return "peers have another realm ID; empty the data directory of the node that does not belong to the realm"
+	case c.raft == nil:
+		return "the node waits for enough intact peers to register its boot"
+	case c.isDamaged():
+		return "the data directory is empty, damaged or an old copy; the node waits to catch up from an intact majority"
+	case c.leader == raft.None:
+		return "no leader is reachable"
+	}
+	return "the node is catching up with its leader"
+}
+
+func (c *Core) describeMissingRealm() string {
+	for _, known := range c.peers {
+		if known.answer == nil || known.answer.Membership == nil {
+			continue
+		}
+		if _, isMember := known.answer.Membership.Find(c.config.Node); isMember {
+			return "the node has no data and waits for a majority of its peers"
+		}
+		return "the node is not a member of the realm; run `realmlog member add`"
+	}
+	if !c.isEmpty() {
+		return "the WAL was damaged; the node waits for a majority of its peers"
+	}
+	return "the realm is not founded, or no peer is reachable; run `realmlog init` once for a new realm"
+}

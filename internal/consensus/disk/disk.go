@@ -1,0 +1,244 @@
+// Package disk stores the consensus state of one node: synchronously, without goroutines, on a vfs.FS.
+//
+// The directory holds:
+//
+//	identity      the realm and node names; its file stamp reveals a copied directory
+//	wal/          every wire.Record: entries, Raft state, recovery state and checkpoints
+//	wal.damaged/  an unreadable WAL, kept until the node has caught up
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/storage/wal"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+const (
+	walName        = "wal"
+	damagedWALName = "wal.damaged"
+	// maxRetainedBuffer is the size of the largest encoding buffer that is reused.
+	maxRetainedBuffer = 4 << 20
+)
+
+// Options configures a Disk.
+type Options struct {
+	FS          vfs.FS
+	Directory   string
+	Realm, Node string
+	Logger      *slog.Logger
+	WAL         wal.Options
+}
+
+// Disk is the open consensus directory of a node.
+type Disk struct {
+	options Options
+	log     *wal.Log
+	buffer  []byte
+	// spans describes the records from the first one with an entry after the checkpoint.
+	spans []span
+	// releaseBefore is the sequence for the next Maintain to release, or 0.
+	releaseBefore atomic.Uint64
+	// damaged is the state of the last record; recovered asks Maintain to remove the damaged WAL.
+	damaged   bool
+	recovered atomic.Bool
+}
+
+type span struct {
+	sequence  wal.Sequence
+	lastIndex uint64
+}
+
+// Open opens or creates the directory and returns the fold of its records, in
+// which State is never nil. Damage is reported in State.Damage. A directory of
+// another node or of a later release is an error, and is left unchanged.
+func Open(options Options) (*Disk, *wire.Record, error) {
+	d := &Disk{options: options}
+	identity, err := d.checkIdentity()
+	if err != nil {
+		return nil, nil, err
+	}
+	stored, err := d.replayWAL()
+	lost := errors.Is(err, codec.ErrCorrupt)
+	if lost {
+		options.Logger.Error("the WAL is damaged; this node votes once it has caught up from its peers", "error", err)
+		stored, err = d.replaceWAL()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if stored.State == nil {
+		// The identity file is created after the first record, so with that file an empty WAL has lost records.
+		err = d.writeFirstRecord(stored, lost || identity != identityMissing)
+	}
+	if err == nil {
+		err = d.checkStamp(stored, identity)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, d.Close())
+	}
+	return d, stored, nil
+}
+
+func (d *Disk) joinPath(name string) string { return filepath.Join(d.options.Directory, name) }
+
+func (d *Disk) writeFirstRecord(stored *wire.Record, lost bool) error {
+	stored.State = &wire.State{Realm: d.options.Realm, Node: d.options.Node}
+	if lost {
+		stored.State.Damage = wire.DamageCorrupt
+	}
+	return d.Write(stored)
+}
+
+func (d *Disk) replayWAL() (stored *wire.Record, err error) {
+	stored, d.spans = &wire.Record{}, nil
+	d.releaseBefore.Store(0)
+	var lastSequence wal.Sequence
+	d.log, err = wal.Open(d.options.FS, d.joinPath(walName), d.options.WAL, func(sequence wal.Sequence, data []byte) error {
+		// The copy lets the content of a whole WAL file be freed.
+		record, err := wire.DecodeRecord(slices.Clone(data))
+		if errors.Is(err, codec.ErrMalformed) {
+			return fmt.Errorf("%w: record %d: %w", codec.ErrCorrupt, sequence, err)
+		} else if err != nil {
+			return err
+		}
+		lastSequence = sequence
+		foldRecord(stored, record)
+		d.trackRecord(sequence, record)
+		if record.State != nil {
+			return d.checkOwner(record.State.Realm, record.State.Node)
+		}
+		return nil
+	})
+	if err != nil || lastSequence == 0 {
+		return stored, err
+	}
+	if err := checkFold(stored); err != nil {
+		return nil, errors.Join(err, d.log.Close())
+	}
+	return stored, nil
+}
+
+func (d *Disk) replaceWAL() (*wire.Record, error) {
+	fs := d.options.FS
+	if err := fs.Remove(d.joinPath(damagedWALName)); err != nil {
+		return nil, err
+	}
+	if err := fs.Rename(d.joinPath(walName), d.joinPath(damagedWALName)); err != nil {
+		return nil, err
+	}
+	if err := fs.SyncDir(d.options.Directory); err != nil {
+		return nil, err
+	}
+	return d.replayWAL()
+}
+
+func foldRecord(stored, record *wire.Record) {
+	stored.Version, stored.HardState = record.Version, record.HardState
+	if record.State != nil {
+		stored.State = record.State
+	}
+	if record.ResetsLog {
+		stored.Entries = nil
+	}
+	stored.Entries = wire.SpliceEntries(stored.Entries, record.Entries)
+	if record.Checkpoint != nil {
+		stored.Checkpoint = record.Checkpoint
+		stored.Entries = slices.DeleteFunc(stored.Entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() <= record.Checkpoint.Index })
+	}
+}
+
+// checkFold detects missing files at the start of the WAL, which the WAL itself takes for released ones.
+func checkFold(stored *wire.Record) error {
+	var checkpointIndex uint64
+	if stored.Checkpoint != nil {
+		checkpointIndex = stored.Checkpoint.Index
+	}
+	lastIndex := checkpointIndex
+	for _, entry := range stored.Entries {
+		if lastIndex++; entry.GetIndex() != lastIndex {
+			return fmt.Errorf("%w: the WAL lacks Raft entry %d", codec.ErrCorrupt, lastIndex)
+		}
+	}
+	if commit := stored.HardState.Commit; commit < checkpointIndex || commit > lastIndex {
+		return fmt.Errorf("%w: commit index %d is outside the WAL's range [%d, %d]", codec.ErrCorrupt, commit, checkpointIndex, lastIndex)
+	}
+	if stored.State == nil {
+		return fmt.Errorf("%w: the WAL has no state record", codec.ErrCorrupt)
+	}
+	return nil
+}
+
+// Write makes record durable with one write and one sync. After syscall.ENOSPC
+// it may be repeated. Any other error is permanent, and the process must end.
+func (d *Disk) Write(record *wire.Record) error {
+	data := wire.AppendRecord(d.buffer[:0], record)
+	if cap(data) <= maxRetainedBuffer {
+		d.buffer = data
+	}
+	sequence, err := d.log.Write(data)
+	if err != nil {
+		return fmt.Errorf("write the Raft WAL: %w", err)
+	}
+	d.trackRecord(sequence, record)
+	return nil
+}
+
+func (d *Disk) trackRecord(sequence wal.Sequence, record *wire.Record) {
+	if count := len(record.Entries); count > 0 {
+		d.spans = append(d.spans, span{sequence: sequence, lastIndex: record.Entries[count-1].GetIndex()})
+	}
+	if record.State != nil {
+		if d.damaged && record.State.Damage == 0 {
+			d.recovered.Store(true)
+		}
+		d.damaged = record.State.Damage != 0
+	}
+	if record.Checkpoint == nil {
+		return
+	}
+	for len(d.spans) > 0 && d.spans[0].lastIndex <= record.Checkpoint.Index {
+		d.spans = d.spans[1:]
+	}
+	if len(d.spans) > 0 {
+		sequence = d.spans[0].sequence
+	}
+	d.releaseBefore.Store(uint64(sequence))
+}
+
+// NeedsMaintenance reports whether Maintain has work.
+func (d *Disk) NeedsMaintenance() bool {
+	return d.releaseBefore.Load() != 0 || d.recovered.Load() || d.log.NeedsPrepare()
+}
+
+// Maintain drops the WAL behind the last checkpoint and allocates its next file.
+// It may run concurrently with Write, and be repeated after syscall.ENOSPC.
+func (d *Disk) Maintain() error {
+	if before := d.releaseBefore.Load(); before != 0 {
+		if err := d.log.Release(wal.Sequence(before)); err != nil {
+			return err
+		}
+		d.releaseBefore.CompareAndSwap(before, 0)
+	}
+	if d.recovered.Swap(false) {
+		if err := d.options.FS.Remove(d.joinPath(damagedWALName)); err != nil {
+			return err
+		}
+	}
+	if d.log.NeedsPrepare() {
+		return d.log.Prepare()
+	}
+	return nil
+}
+
+// Close closes the files. It must not run concurrently with any other method.
+func (d *Disk) Close() error { return d.log.Close() }

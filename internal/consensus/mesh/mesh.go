@@ -1,0 +1,146 @@
+// Package mesh carries consensus messages between the nodes of a realm, without delivery guarantees.
+//
+// A node dials two connections to each peer, on demand, and only sends on them:
+// one for messages that can be large, one for all others. A frame is a uvarint
+// length and a wire.Message. An empty frame is a ping, which the receiver
+// answers with one byte; a connection that stops answering is replaced.
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+const (
+	// Channel is the transport channel of both connections.
+	Channel transport.Channel = "raft"
+	// receiveTimeout is the silence after which an accepted connection is closed.
+	receiveTimeout  = 10 * time.Minute
+	readBufferBytes = 16 << 10
+)
+
+// Config configures a Mesh. The callbacks run concurrently and must not block.
+type Config struct {
+	Realm string
+	// Network may be nil in a realm of one node.
+	Network         transport.Network
+	MaxMessageBytes int
+	// OnMessage receives a message that aliases no reused memory.
+	OnMessage func(from string, message wire.Message)
+	// OnRefusal reports that a dial failed without a timeout, as it does when the peer's process has ended.
+	OnRefusal func(name string)
+}
+
+// Mesh is the set of connections of one node.
+type Mesh struct {
+	config  Config
+	ctx     context.Context
+	cancel  context.CancelFunc
+	senders sync.WaitGroup
+
+	mutex sync.Mutex
+	links map[linkKey]*link
+}
+
+type linkKey struct {
+	name string
+	bulk bool
+}
+
+// New returns a Mesh that drops all messages until Run is called.
+func New(config Config) *Mesh {
+	m := &Mesh{config: config}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	return m
+}
+
+// Run accepts and dials connections until ctx is done, and then closes them.
+func (m *Mesh) Run(ctx context.Context) error {
+	if m.config.Network != nil {
+		m.setLinks(map[linkKey]*link{})
+		m.config.Network.Handle(Channel, m.serveConnection)
+	}
+	<-ctx.Done()
+	m.setLinks(nil)
+	m.cancel()
+	m.senders.Wait()
+	return nil
+}
+
+func (m *Mesh) setLinks(links map[linkKey]*link) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.links = links
+}
+
+// Send queues message for the node called name, or drops it. It never blocks.
+func (m *Mesh) Send(name, address string, message wire.Message) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.links == nil {
+		return
+	}
+	key := linkKey{name: name, bulk: message.IsBulk()}
+	target := m.links[key]
+	if target == nil {
+		target = &link{config: &m.config, name: name, queued: make(chan struct{}, 1), peerStarted: make(chan struct{}, 1)}
+		m.links[key] = target
+		m.startSender(target)
+	}
+	target.enqueue(address, message)
+}
+
+func (m *Mesh) startSender(target *link) { m.senders.Go(func() { target.run(m.ctx) }) }
+
+// endBackoff lets the links to a peer that has just connected dial at once.
+func (m *Mesh) endBackoff(name string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, bulk := range []bool{false, true} {
+		if target := m.links[linkKey{name: name, bulk: bulk}]; target != nil {
+			notify.Signal(target.peerStarted)
+		}
+	}
+}
+
+func (m *Mesh) serveConnection(_ context.Context, conn *transport.Conn) {
+	defer context.AfterFunc(m.ctx, func() { _ = conn.Close() })()
+	m.endBackoff(conn.Remote.Node)
+	err := m.receiveFrames(conn, conn.Remote.Node)
+	if errors.Is(err, codec.ErrMalformed) || errors.Is(err, codec.ErrNewerFormat) {
+		slog.Warn("closing a Raft connection", "peer", conn.Remote.Node, "error", err)
+	}
+}
+
+func (m *Mesh) receiveFrames(conn net.Conn, from string) error {
+	reader := bufio.NewReaderSize(conn, readBufferBytes)
+	_ = conn.SetDeadline(time.Now().Add(receiveTimeout))
+	for {
+		frame, err := codec.ReadFrame(reader, nil, m.config.MaxMessageBytes)
+		if err != nil {
+			return err
+		}
+		if len(frame) == 0 {
+			_ = conn.SetDeadline(time.Now().Add(receiveTimeout))
+			if _, err := conn.Write([]byte{0}); err != nil {
+				return err
+			}
+			continue
+		}
+		message, err := wire.DecodeMessage(frame)
+		if err != nil {
+			return err
+		}
+		m.config.OnMessage(from, message)
+	}
+}

@@ -1,0 +1,107 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// Control is an infrequent message. One field is set.
+type Control struct {
+	Probe    *Probe    `json:"probe,omitempty"`
+	Answer   *Answer   `json:"answer,omitempty"`
+	Snapshot *Snapshot `json:"snapshot,omitempty"`
+	Prepare  *Prepare  `json:"prepare,omitempty"`
+	Request  *Request  `json:"request,omitempty"`
+	Response *Response `json:"response,omitempty"`
+}
+
+// Probe asks for an Answer. The epochs in its Header register the sender's boot.
+type Probe struct {
+	// Nonce is random for each boot of the sender.
+	Nonce uint64 `json:"nonce"`
+	// SentAt is the sender's monotonic clock.
+	SentAt     time.Duration `json:"sent_at"`
+	WallMicros int64         `json:"wall_us"`
+	// Address is the sender's peer address, for a receiver that does not know the sender.
+	Address         string `json:"address"`
+	MembershipIndex uint64 `json:"membership_index"`
+}
+
+// Answer describes a node to the sender of a Probe, the prober.
+type Answer struct {
+	ProbeNonce  uint64        `json:"probe_nonce"`
+	ProbeSentAt time.Duration `json:"probe_sent_at"`
+	Nonce       uint64        `json:"nonce"`
+	WallMicros  int64         `json:"wall_us"`
+	// RegisteredEpoch is the prober's epoch on this node's disk.
+	RegisteredEpoch uint64 `json:"registered_epoch"`
+	// Witnessed is the latest version that this node has seen of the prober's disk.
+	Witnessed DiskVersion `json:"witnessed"`
+	Term      uint64      `json:"term"`
+	// LastIndex and LastTerm identify the last entry received, durable or not.
+	LastIndex uint64 `json:"last_index"`
+	LastTerm  uint64 `json:"last_term"`
+	// InstallIndex is the index of the snapshot that the node is installing.
+	InstallIndex uint64        `json:"install_index,omitempty"`
+	SyncLatency  time.Duration `json:"sync_latency"`
+	// Membership is present if it is newer than the prober's.
+	Membership *Membership `json:"membership,omitempty"`
+	// Prepared and ConfiguredNames are set by a node without a realm: the realm
+	// ID of the Founding on its disk, and the sorted names in its configuration.
+	Prepared        uuid.UUID `json:"prepared,omitzero"`
+	ConfiguredNames []string  `json:"configured_names,omitempty"`
+}
+
+// Snapshot is the leader's offer of its checkpoint to a follower that is behind its log.
+type Snapshot struct {
+	Term       uint64     `json:"term"`
+	Checkpoint Checkpoint `json:"checkpoint"`
+}
+
+// Founding is the initial state of a realm.
+type Founding struct {
+	RealmID    uuid.UUID  `json:"realm_id"`
+	RequestID  uint64     `json:"request_id"`
+	Checkpoint Checkpoint `json:"checkpoint"`
+}
+
+// Prepare asks an empty node to store Founding. It is conditional on the
+// receiver's boot nonce and on the founding that it replaces.
+type Prepare struct {
+	Nonce    uint64    `json:"nonce"`
+	Replaces uuid.UUID `json:"replaces"`
+	Founding Founding  `json:"founding"`
+}
+
+// Operation is the kind of a Request.
+type Operation string
+
+// Operations.
+const (
+	OperationFound   Operation = "found"
+	OperationAdd     Operation = "add"
+	OperationPromote Operation = "promote"
+	OperationRemove  Operation = "remove"
+)
+
+// Request asks the coordinator to found the realm, or the leader to change its membership.
+type Request struct {
+	ID        uint64    `json:"id"`
+	Operation Operation `json:"operation"`
+	// Manifest is the initial snapshot of OperationFound.
+	Manifest []byte     `json:"manifest,omitempty"`
+	Member   api.Member `json:"member,omitzero"`
+	// A membership change is conditional on Term and MembershipIndex.
+	Term            uint64 `json:"term,omitempty"`
+	MembershipIndex uint64 `json:"membership_index,omitempty"`
+}
+
+// Response ends the Request with the same ID and Term.
+type Response struct {
+	ID    uint64     `json:"id"`
+	Term  uint64     `json:"term,omitempty"`
+	Error *api.Error `json:"error,omitempty"`
+}

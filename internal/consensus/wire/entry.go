@@ -1,0 +1,79 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/codec"
+)
+
+// Payload is the data of a normal Raft entry: a time, followed by batches. The
+// founding entry has no batch.
+type Payload struct {
+	Time    time.Time
+	Batches []Batch
+	// Commands has the commands of all batches, in order.
+	Commands [][]byte
+}
+
+// Batch identifies consecutive commands of one proposer. A batch without commands is a barrier.
+type Batch struct {
+	// Proposer is the boot nonce of the proposing node.
+	Proposer     uint64
+	Sequence     uint64
+	CommandCount int
+}
+
+// AppendPayloadHeader starts a Payload. Encoded batches follow it.
+func AppendPayloadHeader(buffer []byte, commitTime time.Time) []byte {
+	return binary.AppendVarint(append(buffer, formatVersion), commitTime.UnixMicro())
+}
+
+// AppendBatchHeader starts a batch. Each of its commands follows, written with codec.AppendBytes.
+func AppendBatchHeader(buffer []byte, batch Batch) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, batch.Proposer)
+	return appendUvarints(buffer, batch.Sequence, uint64(batch.CommandCount))
+}
+
+func readBatchHeader(reader *codec.Reader) Batch {
+	return Batch{Proposer: readUint64(reader), Sequence: reader.Uvarint(), CommandCount: reader.Count()}
+}
+
+// DecodeBatch checks that data is exactly one batch and returns its header.
+func DecodeBatch(data []byte) (Batch, error) {
+	reader := codec.NewReader(data)
+	batch := readBatchHeader(reader)
+	for range batch.CommandCount {
+		reader.Bytes()
+	}
+	return batch, reader.Finish()
+}
+
+// DecodePayload decodes the data of a normal Raft entry.
+func DecodePayload(data []byte) (Payload, error) {
+	reader := codec.NewReader(data)
+	if err := readVersion(reader); err != nil {
+		return Payload{}, err
+	}
+	payload := Payload{Time: time.UnixMicro(reader.Varint()).UTC()}
+	// The first pass counts, so that Commands is allocated once.
+	commandCount := 0
+	for counter := *reader; counter.Len() > 0; {
+		batch := readBatchHeader(&counter)
+		for range batch.CommandCount {
+			counter.Bytes()
+		}
+		commandCount += batch.CommandCount
+	}
+	if commandCount > 0 {
+		payload.Commands = make([][]byte, 0, commandCount)
+	}
+	for reader.Len() > 0 {
+		batch := readBatchHeader(reader)
+		payload.Batches = append(payload.Batches, batch)
+		for range batch.CommandCount {
+			payload.Commands = append(payload.Commands, reader.Bytes())
+		}
+	}
+	return payload, reader.Finish()
+}

@@ -1,0 +1,110 @@
+// Package wire defines what consensus sends to peers and writes to the WAL.
+//
+// Whatever is on the path of a command has a binary encoding. Infrequent
+// structures are embedded as JSON, so a later release can add fields to them.
+// Decoded values alias their input, and no value is modified once it is shared.
+package wire
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// NodeID returns the Raft ID of the node name. It lies in [2^62, 2^63), away from the reserved IDs.
+func NodeID(name string) uint64 { return xxh3.HashString(name)>>2 | 1<<62 }
+
+// Member is a node of a realm.
+type Member struct {
+	api.Member
+	// Added is false for a founding member.
+	Added bool `json:"added,omitempty"`
+}
+
+// Membership is a committed set of members.
+type Membership struct {
+	// Index is the Raft index of the entry that established it; 0 if no membership is known.
+	Index   uint64   `json:"index"`
+	Members []Member `json:"members"`
+}
+
+// Find returns the member called name.
+func (m Membership) Find(name string) (Member, bool) {
+	for _, member := range m.Members {
+		if member.Name == name {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+// Voters returns the names of the members that are not learners.
+func (m Membership) Voters() []string {
+	names := make([]string, 0, len(m.Members))
+	for _, member := range m.Members {
+		if !member.Learner {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// HasMajority reports whether predicate holds for more than half of the voters.
+func (m Membership) HasMajority(predicate func(name string) bool) bool {
+	balance := 0
+	for _, member := range m.Members {
+		switch {
+		case member.Learner:
+		case predicate(member.Name):
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance > 0
+}
+
+// HasAll reports whether predicate holds for every voter.
+func (m Membership) HasAll(predicate func(name string) bool) bool {
+	return !slices.ContainsFunc(m.Members, func(member Member) bool { return !member.Learner && !predicate(member.Name) })
+}
+
+// NodeEpoch is the highest known boot epoch of one node.
+type NodeEpoch struct {
+	ID    uint64 `json:"id"`
+	Epoch uint64 `json:"epoch"`
+}
+
+// Epochs is an immutable vector of boot epochs.
+type Epochs []NodeEpoch
+
+// Get returns the epoch of the node id, or 0.
+func (e Epochs) Get(id uint64) uint64 {
+	for _, item := range e {
+		if item.ID == id {
+			return item.Epoch
+		}
+	}
+	return 0
+}
+
+// With returns a copy in which the node id has epoch.
+func (e Epochs) With(id, epoch uint64) Epochs {
+	others := slices.DeleteFunc(slices.Clone(e), func(item NodeEpoch) bool { return item.ID == id })
+	return append(others, NodeEpoch{ID: id, Epoch: epoch})
+}
+
+// DiskVersion orders the states of one node's disk. It advances with every WAL
+// write of a confirmed node, so a peer that has seen a later one proves a rollback.
+type DiskVersion struct {
+	// Epoch is the last boot epoch in which the node was confirmed.
+	Epoch      uint64 `json:"epoch"`
+	WriteCount uint64 `json:"write_count"`
+}
+
+// After reports whether v is later than other.
+func (v DiskVersion) After(other DiskVersion) bool {
+	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.WriteCount > other.WriteCount
+}
