@@ -82,8 +82,13 @@ func fetchNodeStatuses(command *cobra.Command, status api.Status) []nodeStatus {
 	return nodes
 }
 
+// newNodeClient returns a client that makes one attempt per call, at member only.
+func newNodeClient(command *cobra.Command, member api.Member) (*client.Client, error) {
+	return newClient(command, client.Config{Endpoints: []string{member.GRPCAddress}, DisableDiscovery: true, RetryTimeout: -1})
+}
+
 func fetchNodeStatus(command *cobra.Command, member api.Member) (api.Status, error) {
-	node, err := newClient(command, client.Config{Endpoints: []string{member.GRPCAddress}, DisableDiscovery: true, RetryTimeout: -1})
+	node, err := newNodeClient(command, member)
 	if err != nil {
 		return api.Status{}, err
 	}

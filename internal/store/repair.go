@@ -25,12 +25,7 @@ const (
 	maxScrubPause    = 24 * time.Hour
 )
 
-func (s *Store) requestRepair() {
-	select {
-	case s.repairRequests <- struct{}{}:
-	default:
-	}
-}
+func (s *Store) requestRepair() { notify.Signal(s.repairRequests) }
 
 func (s *Store) runRepairs(ctx context.Context) error {
 	ticker := time.NewTicker(repairInterval)
