@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,8 +98,7 @@ func (p *Process) Start() error {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	p.current, p.crash = &processRun{process: command.Process, lifetime: lifetime}, nil
 	go func() {
-		<-outcomes
-		p.recordExit(command.ProcessState)
+		p.recordExit(cmp.Or(<-outcomes, errors.New("exit status 0")))
 		endLifetime()
 	}()
 	p.notifyRunning(p.current)
@@ -111,12 +111,12 @@ func (p *Process) notifyRunning(run *processRun) {
 	}
 }
 
-func (p *Process) recordExit(state *os.ProcessState) {
+func (p *Process) recordExit(status error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.current.isExitExpected {
-		p.crash = fmt.Errorf("%s exited by itself (%s)", p.Name, state)
-		slog.Warn("process exited", "name", p.Name, "status", state.String(), "log", p.LogPath)
+		p.crash = fmt.Errorf("%s exited by itself (%w)", p.Name, status)
+		slog.Warn("process exited", "name", p.Name, "status", status, "log", p.LogPath)
 	}
 	p.current = nil
 }

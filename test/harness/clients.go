@@ -1,0 +1,24 @@
+package harness
+
+import (
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/client"
+)
+
+// NewClient returns a client for all nodes of realm. It is closed at the end of the test.
+func (f *Fleet) NewClient(realm string) *client.Client {
+	return f.openClient(client.Config{Endpoints: f.Realm(realm).Endpoints()})
+}
+
+// NewNodeClient returns a client that sends every request to the named node.
+func (f *Fleet) NewNodeClient(nodeName string) *client.Client {
+	return f.openClient(client.Config{Endpoints: []string{f.Node(nodeName).GRPCAddress}, DisableDiscovery: true})
+}
+
+func (f *Fleet) openClient(config client.Config) *client.Client {
+	opened, err := client.New(config)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
