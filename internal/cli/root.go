@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 	addClientFlags(root)
 	root.AddCommand(
 		newDevCommand(),
+		newBenchCommand(),
 		newInitCommand(),
 		newAppendCommand(),
 		newReadCommand(),

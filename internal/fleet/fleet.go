@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -40,10 +39,8 @@ func New(options Options) (*Fleet, error) {
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
 	}
-	for _, name := range []string{configDirectoryName, dataDirectoryName, logDirectoryName, workDirectoryName} {
-		if err := os.MkdirAll(filepath.Join(options.Directory, name), 0o700); err != nil {
-			return nil, err
-		}
+	if err := createSubdirectories(options.Directory); err != nil {
+		return nil, err
 	}
 	fleet := &Fleet{options: options}
 	if fleet.lock, err = new(vfs.OS).Lock(filepath.Join(options.Directory, "fleet.lock")); err != nil {

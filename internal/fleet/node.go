@@ -144,7 +144,7 @@ func (n *Node) applyFaults(ctx context.Context) error {
 	})
 }
 
-// Poll calls attempt until it returns nil. The interval is a tenth of the time
+// Poll calls attempt until it returns nil. The interval is 4% of the time
 // elapsed, from 10 ms to 1 s. When ctx ends, the error includes the last failure.
 func Poll(ctx context.Context, attempt func() error) error {
 	start := time.Now()
@@ -157,7 +157,7 @@ func Poll(ctx context.Context, attempt func() error) error {
 		if lastFailure == nil || ctx.Err() != context.DeadlineExceeded {
 			lastFailure = err
 		}
-		if notify.Sleep(ctx, min(max(time.Since(start)/10, minPollInterval), maxPollInterval)) != nil {
+		if notify.Sleep(ctx, min(max(time.Since(start)/25, minPollInterval), maxPollInterval)) != nil {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), lastFailure)
 		}
 	}

@@ -233,6 +233,12 @@ func (p *Process) SetExecutable(path string) {
 	p.executable = path
 }
 
+func (p *Process) readExecutable() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.executable
+}
+
 // ReadLogExcerpt returns up to lineCount lines from the end of the log.
 func (p *Process) ReadLogExcerpt(lineCount int) string {
 	file, err := os.Open(p.LogPath)

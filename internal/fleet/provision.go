@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -111,12 +112,8 @@ func (p *provisioner) provisionNodes(realm *Realm) error {
 		if err != nil {
 			return err
 		}
-		data, err := yaml.Marshal(config)
+		newNode, err := p.defineNode(config, p.options.selectCoreCount(realm.Name), "--fault-injection")
 		if err != nil {
-			return err
-		}
-		newNode := p.defineNode(config, members[index])
-		if err := os.WriteFile(newNode.ConfigPath, data, 0o600); err != nil {
 			return err
 		}
 		if index < realm.founderCount {
@@ -128,10 +125,34 @@ func (p *provisioner) provisionNodes(realm *Realm) error {
 	return nil
 }
 
-func (p *provisioner) defineNode(config node.Config, member api.Member) *Node {
+// NewStandaloneNode writes config below options.Directory and returns its node,
+// not yet started, for a realm whose other members run elsewhere.
+func NewStandaloneNode(options Options, config node.Config, serveFlag string) (*Node, error) {
+	if err := createSubdirectories(options.Directory); err != nil {
+		return nil, err
+	}
+	config.DataDirectory = filepath.Join(options.Directory, dataDirectoryName, config.Node)
+	return (&provisioner{options: &options}).defineNode(config, cmp.Or(options.HQNodeCores, runtime.GOMAXPROCS(0)), serveFlag)
+}
+
+func createSubdirectories(directory string) error {
+	for _, name := range []string{configDirectoryName, dataDirectoryName, logDirectoryName, workDirectoryName} {
+		if err := os.MkdirAll(filepath.Join(directory, name), 0o700); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *provisioner) defineNode(config node.Config, coreCount int, serveFlag string) (*Node, error) {
+	data, err := yaml.Marshal(config)
+	if err != nil {
+		return nil, err
+	}
+	member := config.Members[slices.IndexFunc(config.Members, func(member api.Member) bool { return member.Name == config.Node })]
 	configPath := filepath.Join(p.options.Directory, configDirectoryName, member.Name+".yaml")
 	newNode := &Node{
-		Process:       p.defineProcess(config.Realm, member.Name, p.options.selectCoreCount(config.Realm), "serve", "--config", configPath, "--fault-injection"),
+		Process:       p.defineProcess(config.Realm, member.Name, coreCount, "serve", "--config", configPath, serveFlag),
 		HTTPAddress:   member.HTTPAddress,
 		GRPCAddress:   member.GRPCAddress,
 		PeerAddress:   member.PeerAddress,
@@ -142,7 +163,7 @@ func (p *provisioner) defineNode(config node.Config, member api.Member) *Node {
 	}
 	// applyFaults fails only if the process exits, and its next start applies them.
 	newNode.onRunning = func(ctx context.Context) { _ = newNode.applyFaults(ctx) }
-	return newNode
+	return newNode, os.WriteFile(configPath, data, 0o600)
 }
 
 func (p *provisioner) buildNodeConfig(realm *Realm, members []api.Member, index int) (config node.Config, err error) {

@@ -34,6 +34,14 @@ type Realm struct {
 // ListNodes returns Nodes and SpareNodes.
 func (r *Realm) ListNodes() []*Node { return slices.Concat(r.Nodes, r.SpareNodes) }
 
+// Uplink returns the link to headquarters, or nil if the realm has none.
+func (r *Realm) Uplink() *linkproxy.Link {
+	if len(r.uplinks) == 0 || r.uplinks[0].realm != HQ {
+		return nil
+	}
+	return r.uplinks[0].link
+}
+
 // Endpoints returns the gRPC addresses of Nodes.
 func (r *Realm) Endpoints() []string {
 	var endpoints []string
@@ -106,19 +114,21 @@ func (r *Realm) SetBlockedPeers(blocked []NodePair) error {
 	return nil
 }
 
-// found runs `realmlog init` once all founders answer, unless one of them already has events.
-func (r *Realm) found(ctx context.Context, executable string) error {
+// FoundRealm runs `realmlog init` once all founders answer, unless one of them
+// already has events. It retries until members on other machines answer too.
+func FoundRealm(ctx context.Context, founders ...*Node) error {
+	first := founders[0]
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	return Poll(ctx, func() error {
 		isFounded := false
-		for _, node := range r.Nodes {
+		for _, node := range founders {
 			err := node.WaitForStatus(ctx, func(status api.Status) error {
 				isFounded = isFounded || status.Position > 0
 				return nil
 			})
 			if err != nil {
-				cancel(fmt.Errorf("cannot found realm %s", r.Name))
+				cancel(fmt.Errorf("cannot found realm %s", first.Realm))
 				return err
 			}
 		}
@@ -126,10 +136,10 @@ func (r *Realm) found(ctx context.Context, executable string) error {
 			return nil
 		}
 		var output bytes.Buffer
-		command := exec.CommandContext(ctx, executable, "init", "--config", r.Nodes[0].ConfigPath)
-		command.Env, command.Stderr = r.Nodes[0].environment, &output
+		command := exec.CommandContext(ctx, first.readExecutable(), "init", "--config", first.ConfigPath)
+		command.Env, command.Stderr = first.environment, &output
 		if err := runChild(command, func() {}); err != nil {
-			return fmt.Errorf("realmlog init for realm %s: %w: %s", r.Name, err, bytes.TrimSpace(output.Bytes()))
+			return fmt.Errorf("realmlog init for realm %s: %w: %s", first.Realm, err, bytes.TrimSpace(output.Bytes()))
 		}
 		return nil
 	})

@@ -68,7 +68,7 @@ func (f *Fleet) foundRealmOnce(ctx context.Context, realm *Realm) error {
 	if isFounded {
 		return nil
 	}
-	if err := realm.found(ctx, f.options.Executable); err != nil {
+	if err := FoundRealm(ctx, realm.Nodes...); err != nil {
 		return err
 	}
 	f.mutex.Lock()

@@ -1,0 +1,174 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/internal/node"
+)
+
+// Offsets of a node's ports from its first one.
+const (
+	grpcPortOffset = iota
+	httpPortOffset
+	peerPortOffset
+	linkPortOffset
+	portsPerNode
+)
+
+// HQLayout places the nodes of headquarters on machines. The node with index i
+// runs on Hosts[i] and has the four ports from BasePort+4i, so hosts may repeat.
+type HQLayout struct {
+	Hosts    []string
+	BasePort int
+}
+
+func (l HQLayout) formatAddress(host string, nodeIndex, portOffset int) string {
+	return net.JoinHostPort(host, strconv.Itoa(l.BasePort+portsPerNode*nodeIndex+portOffset))
+}
+
+func (l HQLayout) listAddresses(portOffset int) (addresses []string) {
+	for index, host := range l.Hosts {
+		addresses = append(addresses, l.formatAddress(host, index, portOffset))
+	}
+	return addresses
+}
+
+// ListEndpoints returns the gRPC addresses of the nodes.
+func (l HQLayout) ListEndpoints() []string { return l.listAddresses(grpcPortOffset) }
+
+// ListLinkAddresses returns the addresses that uplinks dial.
+func (l HQLayout) ListLinkAddresses() []string { return l.listAddresses(linkPortOffset) }
+
+// HQNodeOptions configures ServeHQNode.
+type HQNodeOptions struct {
+	// CatchupOptions supplies the directory, the cores, and the faults with their timing.
+	CatchupOptions
+	Layout HQLayout
+	// NodeNumber selects this machine's entry of Layout.Hosts, from 1.
+	NodeNumber int
+	// Insecure listens on all interfaces without TLS. Otherwise the host must be a loopback address.
+	Insecure bool
+}
+
+func (o HQNodeOptions) validate() error {
+	if len(o.Layout.Hosts) == 0 {
+		return errors.New("pass --hq-hosts, the machines of headquarters")
+	}
+	return errors.Join(
+		o.Scenario.validate(),
+		checkRange("node-number", o.NodeNumber, 1, len(o.Layout.Hosts)),
+		checkRange("hq-base-port", o.Layout.BasePort, 1, 65_536-portsPerNode*len(o.Layout.Hosts)),
+	)
+}
+
+func (o HQNodeOptions) buildConfig() node.Config {
+	config := node.Config{Realm: fleet.HQ, Node: fleet.FormatNodeName(fleet.HQ, o.NodeNumber), Relays: fleet.NewOpenRelays()}
+	for index, host := range o.Layout.Hosts {
+		config.Members = append(config.Members, api.Member{
+			Name:        fleet.FormatNodeName(fleet.HQ, index+1),
+			GRPCAddress: o.Layout.formatAddress(host, index, grpcPortOffset),
+			HTTPAddress: o.Layout.formatAddress(host, index, httpPortOffset),
+			PeerAddress: o.Layout.formatAddress(host, index, peerPortOffset),
+		})
+	}
+	index, listenHost := o.NodeNumber-1, o.Layout.Hosts[o.NodeNumber-1]
+	if o.Insecure {
+		listenHost = ""
+	}
+	config.Listen = node.Listen{
+		GRPC: o.Layout.formatAddress(listenHost, index, grpcPortOffset),
+		HTTP: o.Layout.formatAddress(listenHost, index, httpPortOffset),
+		Peer: o.Layout.formatAddress(listenHost, index, peerPortOffset),
+		Link: o.Layout.formatAddress(listenHost, index, linkPortOffset),
+	}
+	return config
+}
+
+// HQNodeResult is what one node of headquarters has consumed since its start.
+type HQNodeResult struct {
+	Benchmark    string  `json:"benchmark"`
+	Node         string  `json:"node"`
+	CPUSeconds   float64 `json:"cpu_seconds"`
+	PeakRSSBytes uint64  `json:"peak_rss_bytes"`
+	DiskBytes    int64   `json:"disk_bytes"`
+	// WasKilled is true if the node was the target of a fault.
+	WasKilled bool `json:"killed"`
+}
+
+// ServeHQNode runs one node of a new headquarters until ctx ends or a fault
+// kills it. Node 1 founds the realm once all nodes run.
+func ServeHQNode(ctx context.Context, options HQNodeOptions) (HQNodeResult, error) {
+	result, err := execute(ctx, options.Host, options.validate, func(r *run) (result HQNodeResult, err error) {
+		served, err := startHQNode(r, options)
+		if err != nil {
+			return result, err
+		}
+		result = HQNodeResult{Benchmark: "catchup-hq-node", Node: served.Name}
+		if result.WasKilled, err = waitForHQFault(r, options); err == nil && !result.WasKilled {
+			<-r.ctx.Done()
+		}
+		usage, _ := readProcessUsage(served.PID())
+		result.CPUSeconds, result.PeakRSSBytes = usage.CPUSeconds, readPeakRSSBytes(served.PID())
+		served.Kill()
+		result.DiskBytes = sumFileSizes(served.DataDirectory)
+		return result, err
+	})
+	if ctx.Err() != nil && result.Node != "" {
+		return result, nil
+	}
+	return result, err
+}
+
+func startHQNode(r *run, options HQNodeOptions) (*fleet.Node, error) {
+	directory, err := r.createFleetDirectory()
+	if err != nil {
+		return nil, err
+	}
+	fleetOptions := fleet.Options{Executable: r.Executable, Directory: directory, HQNodeCores: options.HQNodeCores}
+	served, err := fleet.NewStandaloneNode(fleetOptions, options.buildConfig(), fmt.Sprintf("--insecure=%t", options.Insecure))
+	if err != nil {
+		return nil, err
+	}
+	r.addCleanup(served.Kill)
+	r.watchForCrashes([]*fleet.Process{served.Process})
+	r.ReportProgress("starting %s in %s", served.Name, directory)
+	if err := served.Start(); err != nil || options.NodeNumber != 1 {
+		return served, err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, startTimeout)
+	defer cancel()
+	return served, fleet.FoundRealm(ctx, served)
+}
+
+// waitForHQFault returns true at the time when a fault is due for this node, and
+// false once it is known that none is. Every machine looks up the leader before
+// the heal, so that all of them select the same nodes.
+func waitForHQFault(r *run, options HQNodeOptions) (isDue bool, err error) {
+	if options.Scenario.countHQFaults() == 0 {
+		return false, nil
+	}
+	hq, err := r.connectRealm(options.Layout.ListEndpoints(), startTimeout)
+	if err != nil {
+		return false, err
+	}
+	healAt, err := newCatchup(r, options.CatchupOptions, hq).waitForHealTime()
+	if err != nil {
+		return false, err
+	}
+	r.sleepUntil(healAt.Add(-healPreparationTime))
+	status, err := hq.client.Status(r.ctx)
+	leaderIndex := slices.IndexFunc(options.buildConfig().Members, func(member api.Member) bool { return member.Name == status.Leader })
+	if err != nil || !slices.Contains(selectHQVictims(options.Scenario.Faults, leaderIndex, len(options.Layout.Hosts)), options.NodeNumber-1) {
+		return false, err
+	}
+	r.sleepUntil(healAt.Add(time.Duration(options.Scenario.FaultDelay)))
+	return r.ctx.Err() == nil, nil
+}

@@ -1,0 +1,255 @@
+package bench
+
+import (
+	"cmp"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/kolvana/realmlog/internal/bench/load"
+	"github.com/kolvana/realmlog/internal/fleet"
+)
+
+const (
+	catchupPartName = "catchup-part"
+	// Limits of the live p99 during a catch-up: absolute, and relative to the baseline.
+	gateMaxP99Milliseconds = 50
+	gateMaxP99Ratio        = 2
+)
+
+// CatchupSample is one second of one realm.
+type CatchupSample struct {
+	// Second is the end of the interval, relative to the heal.
+	Second        int     `json:"second"`
+	BacklogEvents uint64  `json:"backlog_events"`
+	LiveP99       float64 `json:"live_p99_ms"`
+}
+
+// RealmCatchup has the measurements that the sites and headquarters share.
+type RealmCatchup struct {
+	Realm string `json:"realm"`
+	// LiveDuring covers a site's own catch-up, and at headquarters that of the slowest site.
+	LiveBefore load.Latency `json:"live_before"`
+	LiveDuring load.Latency `json:"live_during"`
+	LiveAfter  load.Latency `json:"live_after"`
+	// Elections and Server cover the time from the heal until all sites are replayable.
+	Elections      uint64          `json:"elections"`
+	Server         *Usage          `json:"server"`
+	Disk           *DiskUsage      `json:"disk"`
+	InjectedFaults int             `json:"injected_faults"`
+	VerifiedEvents uint64          `json:"verified_events"`
+	Series         []CatchupSample `json:"series"`
+}
+
+// SiteCatchup has the measurements of one site.
+type SiteCatchup struct {
+	RealmCatchup
+	HistoryEventsPerSecond float64 `json:"history_events_per_second"`
+	// BacklogEvents is what headquarters lacked at the heal.
+	BacklogEvents uint64 `json:"backlog_events"`
+	// ResumeSeconds and CatchupSeconds run from the heal until headquarters serves the first and the last of them.
+	ResumeSeconds  float64 `json:"resume_seconds"`
+	CatchupSeconds float64 `json:"catchup_seconds"`
+	// ShippedEvents and UploadBytes cover CatchupSeconds, live events and all protocol overhead included.
+	ShippedEvents uint64 `json:"shipped_events"`
+	UploadBytes   uint64 `json:"upload_bytes"`
+	// LinkUtilization is the used share of the upload rate after ResumeSeconds; 0 on an uncapped link.
+	LinkUtilization float64      `json:"link_utilization"`
+	Forwarded       load.Latency `json:"forwarded"`
+	// Freshness, from commit at the site to delivery at headquarters, and LiveBytesPerEvent cover the steady state.
+	Freshness         load.Latency `json:"freshness"`
+	LiveBytesPerEvent float64      `json:"live_bytes_per_event"`
+	LiveRuns          int          `json:"live_runs"`
+	LostLeases        int          `json:"lost_leases"`
+}
+
+// CatchupPart has the measurements of the roles that one machine ran.
+type CatchupPart struct {
+	Benchmark string          `json:"benchmark"`
+	Scenario  CatchupScenario `json:"options"`
+	Sites     []SiteCatchup   `json:"sites"`
+	HQ        *RealmCatchup   `json:"hq"`
+}
+
+func (p CatchupPart) listRealms() (realms []RealmCatchup) {
+	for _, site := range p.Sites {
+		realms = append(realms, site.RealmCatchup)
+	}
+	if p.HQ != nil {
+		realms = append(realms, *p.HQ)
+	}
+	return realms
+}
+
+func (p CatchupPart) countVerifiedEvents() (eventCount uint64) {
+	for _, realm := range p.listRealms() {
+		eventCount += realm.VerifiedEvents
+	}
+	return eventCount
+}
+
+// MergeCatchupParts joins the parts of one measurement. It fails unless they have the same options and cover each role once.
+func MergeCatchupParts(parts []CatchupPart) (merged CatchupPart, err error) {
+	var names []string
+	for index, part := range parts {
+		if part.Benchmark != catchupPartName {
+			return merged, fmt.Errorf("result %d is of benchmark %q, expected %q", index+1, part.Benchmark, catchupPartName)
+		}
+		if !reflect.DeepEqual(part.Scenario, parts[0].Scenario) {
+			return merged, fmt.Errorf("result %d has options %+v, but result 1 has %+v", index+1, part.Scenario, parts[0].Scenario)
+		}
+		merged = CatchupPart{Benchmark: part.Benchmark, Scenario: part.Scenario, Sites: append(merged.Sites, part.Sites...), HQ: cmp.Or(merged.HQ, part.HQ)}
+		for _, realm := range part.listRealms() {
+			names = append(names, realm.Realm)
+		}
+	}
+	if err := merged.Scenario.validate(); err != nil {
+		return merged, err
+	}
+	expected := []string{fleet.HQ}
+	for index := range merged.Scenario.SiteCount {
+		expected = append(expected, fleet.FormatSiteName(index+1))
+	}
+	missing := slices.DeleteFunc(slices.Clone(expected), func(name string) bool { return slices.Contains(names, name) })
+	if len(missing) > 0 || len(names) != len(expected) {
+		return merged, fmt.Errorf("expected one result for each of %d realms, but got %d; missing: %v", len(expected), len(names), missing)
+	}
+	return merged, nil
+}
+
+// LiveSummary has the worst live latencies of a set of realms, in milliseconds. Each may be of a different realm.
+type LiveSummary struct {
+	P99Before float64 `json:"p99_before_ms"`
+	P99During float64 `json:"p99_during_ms"`
+	P99After  float64 `json:"p99_after_ms"`
+	// P99Ratio is the highest quotient of one realm's p99 during and before.
+	P99Ratio    float64 `json:"p99_ratio"`
+	MaxDuring   float64 `json:"max_during_ms"`
+	FailedCount int64   `json:"failed_count"`
+}
+
+func (s *LiveSummary) add(realm RealmCatchup) {
+	s.P99Before = max(s.P99Before, realm.LiveBefore.P99)
+	s.P99During = max(s.P99During, realm.LiveDuring.P99)
+	s.P99After = max(s.P99After, realm.LiveAfter.P99)
+	s.P99Ratio = max(s.P99Ratio, divide(realm.LiveDuring.P99, realm.LiveBefore.P99))
+	s.MaxDuring = max(s.MaxDuring, realm.LiveDuring.Max)
+	s.FailedCount += realm.LiveBefore.FailedCount + realm.LiveDuring.FailedCount + realm.LiveAfter.FailedCount
+}
+
+// CatchupResult summarizes a measurement. A figure per site is that of the worst site.
+type CatchupResult struct {
+	Summary
+	Options             CatchupScenario `json:"options"`
+	SiteServers         Usage           `json:"site_servers"`
+	HQServers           *Usage          `json:"hq_servers"`
+	HQDisk              *DiskUsage      `json:"hq_disk"`
+	WorstSite           LiveSummary     `json:"worst_site"`
+	HQ                  LiveSummary     `json:"hq"`
+	ResumeSeconds       float64         `json:"resume_seconds"`
+	LinkUtilization     float64         `json:"link_utilization,omitempty"`
+	ForwardedP99        float64         `json:"forwarded_p99_ms"`
+	FreshnessP99        float64         `json:"freshness_p99_ms"`
+	LiveBytesPerEvent   float64         `json:"live_bytes_per_event"`
+	InjectedFaults      int             `json:"injected_faults"`
+	Elections           uint64          `json:"elections"`
+	LiveRuns            int             `json:"live_runs"`
+	LostLeases          int             `json:"lost_leases"`
+	GateViolations      []string        `json:"gate_violations"`
+	GateHolds           bool            `json:"gate_holds"`
+	BacklogEvents       uint64          `json:"backlog_events"`
+	FastestSiteSeconds  float64         `json:"fastest_site_seconds"`
+	UplinkBytesPerEvent float64         `json:"uplink_bytes_per_event"`
+	EventsPerSecond     float64         `json:"events_per_second"`
+	CatchupSeconds      float64         `json:"catchup_seconds"`
+}
+
+// Summarize returns the result of a part that covers all roles.
+func (p CatchupPart) Summarize() CatchupResult {
+	result := CatchupResult{
+		Summary:   Summary{Benchmark: "catchup", VerifiedEvents: p.countVerifiedEvents()},
+		Options:   p.Scenario,
+		HQServers: p.HQ.Server, HQDisk: p.HQ.Disk, Elections: p.HQ.Elections, InjectedFaults: p.HQ.InjectedFaults,
+		FastestSiteSeconds: p.Sites[0].CatchupSeconds, LinkUtilization: p.Sites[0].LinkUtilization,
+	}
+	result.HQ.add(*p.HQ)
+	var uploadBytes, shippedEvents uint64
+	for _, site := range p.Sites {
+		result.addSite(site)
+		uploadBytes += site.UploadBytes
+		shippedEvents += site.ShippedEvents
+	}
+	result.UplinkBytesPerEvent = divide(uploadBytes, shippedEvents)
+	result.EventsPerSecond = divide(result.BacklogEvents, result.CatchupSeconds)
+	result.GateViolations = result.listGateViolations()
+	result.GateHolds = len(result.GateViolations) == 0
+	return result
+}
+
+func (r *CatchupResult) addSite(site SiteCatchup) {
+	if site.Server != nil {
+		r.SiteServers.add(*site.Server)
+	}
+	r.WorstSite.add(site.RealmCatchup)
+	r.ResumeSeconds = max(r.ResumeSeconds, site.ResumeSeconds)
+	r.CatchupSeconds = max(r.CatchupSeconds, site.CatchupSeconds)
+	r.FastestSiteSeconds = min(r.FastestSiteSeconds, site.CatchupSeconds)
+	r.LinkUtilization = min(r.LinkUtilization, site.LinkUtilization)
+	r.ForwardedP99 = max(r.ForwardedP99, site.Forwarded.P99)
+	r.FreshnessP99 = max(r.FreshnessP99, site.Freshness.P99)
+	r.LiveBytesPerEvent = max(r.LiveBytesPerEvent, site.LiveBytesPerEvent)
+	r.BacklogEvents += site.BacklogEvents
+	r.InjectedFaults += site.InjectedFaults
+	r.Elections += site.Elections
+	r.LiveRuns += site.LiveRuns
+	r.LostLeases += site.LostLeases
+}
+
+func (r *CatchupResult) listGateViolations() []string {
+	violations := []string{}
+	check := func(holds bool, format string, arguments ...any) {
+		if !holds {
+			violations = append(violations, fmt.Sprintf(format, arguments...))
+		}
+	}
+	checkLatency := func(subject string, live LiveSummary) {
+		check(live.P99Ratio > 0, "%s: no live latency measured", subject)
+		check(live.P99During <= gateMaxP99Milliseconds, "%s: p99 above %d ms", subject, gateMaxP99Milliseconds)
+		check(live.P99Ratio <= gateMaxP99Ratio, "%s: p99 ratio above %d", subject, gateMaxP99Ratio)
+	}
+	checkLatency("worst_site", r.WorstSite)
+	checkLatency("hq", r.HQ)
+	check(r.Elections == 0, "%d elections", r.Elections)
+	check(r.LostLeases == 0, "%d lost leases", r.LostLeases)
+	return violations
+}
+
+// WriteSeries writes one CSV row per second: the backlog of all sites, and the live p99 of the worst site and of headquarters.
+func (p CatchupPart) WriteSeries(output io.Writer) error {
+	type row struct {
+		backlogEvents  uint64
+		siteP99, hqP99 float64
+	}
+	rows := map[int]row{}
+	for _, realm := range p.listRealms() {
+		for _, sample := range realm.Series {
+			current := rows[sample.Second]
+			current.backlogEvents += sample.BacklogEvents
+			if realm.Realm == fleet.HQ {
+				current.hqP99 = sample.LiveP99
+			} else {
+				current.siteP99 = max(current.siteP99, sample.LiveP99)
+			}
+			rows[sample.Second] = current
+		}
+	}
+	records := [][]string{{"second", "backlog_events", "worst_site_p99_ms", "hq_p99_ms"}}
+	for _, second := range slices.Sorted(maps.Keys(rows)) {
+		current := rows[second]
+		records = append(records, []string{fmt.Sprint(second), fmt.Sprint(current.backlogEvents), fmt.Sprint(current.siteP99), fmt.Sprint(current.hqP99)})
+	}
+	return csv.NewWriter(output).WriteAll(records)
+}

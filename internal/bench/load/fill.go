@@ -1,0 +1,75 @@
+package load
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// Bounds of what Fill has in flight.
+const (
+	fillWindowEvents = 16_384
+	fillWindowBytes  = 16 << 20
+)
+
+// historyEventInterval separates the measurement times of a history, as at a site's peak rate of 750 events/s.
+const historyEventInterval = time.Second / 750
+
+// History describes the events that Fill appends.
+type History struct {
+	EventCount int64 `json:"events"`
+	// BatchEvents is the count of events per append.
+	BatchEvents int `json:"batch_events"`
+	// CoversStreams gives each stream one of the first events, so that all streams exist.
+	CoversStreams bool `json:"-"`
+}
+
+// Fill appends history as fast as possible, in unconditional multi-stream
+// appends. No conditional append of w may be in progress.
+func (w *Writer) Fill(ctx context.Context, history History) error {
+	payloadBytes := w.workload.estimatePayloadBytes()
+	batchEvents := int64(min(history.BatchEvents, api.MaxAppendBytes/2/payloadBytes))
+	windowEvents := int64(min(fillWindowEvents, fillWindowBytes/payloadBytes))
+	firstMeasuredAt := time.Now().Add(-time.Duration(history.EventCount) * historyEventInterval)
+	var claimedCount atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for range max(min(windowEvents, history.EventCount)/batchEvents, 2) {
+		session := w.newSession()
+		group.Go(func() error {
+			partIndexes := map[int]int{}
+			for {
+				first := claimedCount.Add(batchEvents) - batchEvents
+				if first >= history.EventCount {
+					return nil
+				}
+				session.resetRequest()
+				clear(partIndexes)
+				for number := first; number < min(first+batchEvents, history.EventCount); number++ {
+					streamIndex := session.drawStreamIndex()
+					if history.CoversStreams && number < int64(session.StreamCount) {
+						streamIndex = int(number)
+					}
+					session.addBatchEvent(partIndexes, streamIndex, firstMeasuredAt.Add(time.Duration(number)*historyEventInterval))
+				}
+				if _, err := session.sendRequest(ctx, true); err != nil {
+					return err
+				}
+			}
+		})
+	}
+	return group.Wait()
+}
+
+// addBatchEvent adds an event to the request. The map partIndexes has the request's parts by stream index.
+func (s *session) addBatchEvent(partIndexes map[int]int, streamIndex int, measuredAt time.Time) {
+	partIndex, found := partIndexes[streamIndex]
+	if !found {
+		partIndex = s.addStream(streamIndex, api.AnyVersion)
+		partIndexes[streamIndex] = partIndex
+	}
+	s.addEvent(partIndex, measuredAt)
+}

@@ -1,0 +1,164 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Bounds of what open-loop traffic has in flight. An append that is due beyond them counts as failed.
+const (
+	maxOpenLoopAppends = 50_000
+	maxOpenLoopBytes   = 512 << 20
+)
+
+// Traffic is a running load of single-event appends.
+type Traffic struct {
+	// Completions receives every append when it ends, for a time series.
+	Completions Recorder
+
+	writer    *Writer
+	abort     context.CancelCauseFunc
+	isStopped atomic.Bool
+	senders   sync.WaitGroup
+	phase     atomic.Pointer[Recorder]
+
+	gapMutex       sync.Mutex
+	acknowledgedAt time.Time
+	longestGap     time.Duration
+}
+
+// scheduledAppend is an append that is due.
+type scheduledAppend struct {
+	dueAt time.Time
+	phase *Recorder
+}
+
+func (w *Writer) newTraffic(abort context.CancelCauseFunc) *Traffic {
+	traffic := &Traffic{writer: w, abort: abort, acknowledgedAt: time.Now()}
+	traffic.StartPhase()
+	return traffic
+}
+
+// StartClosedLoop keeps concurrency appends in flight until Stop. It calls abort
+// with a wrong answer or any other fatal error. It records phases only.
+func (w *Writer) StartClosedLoop(ctx context.Context, abort context.CancelCauseFunc, concurrency int) *Traffic {
+	traffic := w.newTraffic(abort)
+	for range concurrency {
+		session := w.newSession()
+		traffic.senders.Go(func() {
+			// A context per sender keeps their selects from contending for one channel's lock.
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			for !traffic.isStopped.Load() && ctx.Err() == nil {
+				traffic.sendAppend(ctx, session, scheduledAppend{dueAt: time.Now(), phase: traffic.phase.Load()})
+			}
+		})
+	}
+	return traffic
+}
+
+// StartOpenLoop sends appendsPerSecond appends on a fixed schedule until Stop,
+// whether or not earlier ones have ended, and measures latency from the scheduled
+// time. A rate of 0 sends nothing. The parameter abort is as in StartClosedLoop.
+func (w *Writer) StartOpenLoop(ctx context.Context, abort context.CancelCauseFunc, appendsPerSecond float64) *Traffic {
+	traffic := w.newTraffic(abort)
+	if appendsPerSecond > 0 {
+		traffic.senders.Go(func() {
+			if err := traffic.dispatchAppends(ctx, time.Duration(float64(time.Second)/appendsPerSecond)); err != nil {
+				abort(err)
+			}
+		})
+	}
+	return traffic
+}
+
+func (t *Traffic) dispatchAppends(ctx context.Context, interval time.Duration) error {
+	dueAt := time.Now()
+	ticker, err := newPreciseTicker(interval)
+	if err != nil {
+		return err
+	}
+	defer ticker.close()
+	idleSenders := make(chan scheduledAppend)
+	defer close(idleSenders)
+	spareSenderCount := min(maxOpenLoopAppends, maxOpenLoopBytes/t.writer.workload.estimatePayloadBytes())
+	for !t.isStopped.Load() && ctx.Err() == nil {
+		for now := time.Now(); !dueAt.After(now); dueAt = dueAt.Add(interval) {
+			next := scheduledAppend{dueAt: dueAt, phase: t.phase.Load()}
+			select {
+			case idleSenders <- next:
+				continue
+			default:
+			}
+			if spareSenderCount == 0 {
+				next.phase.Record(0, false)
+				t.Completions.Record(0, false)
+				continue
+			}
+			spareSenderCount--
+			t.startSender(ctx, next, idleSenders)
+		}
+		if err := ticker.waitForTick(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Traffic) startSender(ctx context.Context, first scheduledAppend, later <-chan scheduledAppend) {
+	t.senders.Go(func() {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		session := t.writer.newSession()
+		for next, isOpen := first, true; isOpen; next, isOpen = <-later {
+			latency, isAcknowledged := t.sendAppend(ctx, session, next)
+			t.Completions.Record(latency, isAcknowledged)
+			if isAcknowledged {
+				t.recordAcknowledgement(next.dueAt.Add(latency))
+			}
+		}
+	})
+}
+
+func (t *Traffic) sendAppend(ctx context.Context, session *session, next scheduledAppend) (latency time.Duration, isAcknowledged bool) {
+	isAcknowledged, err := session.appendEvent(ctx, next.dueAt)
+	if err != nil {
+		t.abort(err)
+	}
+	latency = time.Since(next.dueAt)
+	next.phase.Record(latency, isAcknowledged)
+	return latency, isAcknowledged
+}
+
+func (t *Traffic) recordAcknowledgement(now time.Time) {
+	t.gapMutex.Lock()
+	defer t.gapMutex.Unlock()
+	if gap := now.Sub(t.acknowledgedAt); gap > 0 {
+		t.longestGap, t.acknowledgedAt = max(t.longestGap, gap), now
+	}
+}
+
+// TakeLongestGap returns the longest time without an acknowledgement, ended or not, since its previous call.
+func (t *Traffic) TakeLongestGap() time.Duration {
+	t.gapMutex.Lock()
+	defer t.gapMutex.Unlock()
+	gap := max(t.longestGap, time.Since(t.acknowledgedAt))
+	t.longestGap = 0
+	return gap
+}
+
+// StartPhase returns a recorder for the appends that are due from now until the
+// next call, however late they end. It is complete after Stop.
+func (t *Traffic) StartPhase() *Recorder {
+	phase := new(Recorder)
+	t.phase.Store(phase)
+	return phase
+}
+
+// Stop starts no further append and waits for the outcomes of those in flight.
+func (t *Traffic) Stop() {
+	t.isStopped.Store(true)
+	t.senders.Wait()
+}

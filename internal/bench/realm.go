@@ -1,0 +1,274 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/bench/load"
+	"github.com/kolvana/realmlog/internal/fleet"
+)
+
+// Interfaces that a benchmark can drive.
+const (
+	InterfaceGRPC = "grpc"
+	InterfaceHTTP = "http"
+)
+
+const (
+	progressInterval = 5 * time.Second
+	connectTimeout   = 10 * time.Second
+)
+
+// Target selects the realm and the events of a benchmark that uses one realm.
+type Target struct {
+	Host
+	load.Workload
+	// History is appended before the measurement.
+	load.History
+	// Endpoints are nodes of a running realm. Without them, the benchmark starts one.
+	Endpoints []string `json:"endpoints,omitempty"`
+	Interface string   `json:"interface"`
+	// ClientCount is the count of clients, each with its own connections, that share the load.
+	ClientCount int `json:"clients"`
+}
+
+func (t Target) validate() error {
+	return errors.Join(
+		t.Workload.Validate(),
+		validateHistory(t.History),
+		checkChoices("interface", []string{InterfaceGRPC, InterfaceHTTP}, t.Interface),
+		checkRange("clients", t.ClientCount, 1, 1000),
+	)
+}
+
+func validateHistory(history load.History) error {
+	return errors.Join(checkRange("events", history.EventCount, 0, maxEventCount), checkRange("batch-events", history.BatchEvents, 1, api.MaxAppendEvents))
+}
+
+// realm is a realm under measurement.
+type realm struct {
+	*run
+	name      string
+	client    *client.Client
+	members   []api.Member
+	endpoints []string
+	// local is nil unless this run started the realm.
+	local *fleet.Realm
+	// scope keeps the streams of this run apart from those that a running realm already has.
+	scope string
+	// start is the status before this run's first append.
+	start api.Status
+}
+
+func (r *run) openClient(config client.Config) (*client.Client, error) {
+	opened, err := client.New(config)
+	if err == nil {
+		r.addCleanup(func() { _ = opened.Close() })
+	}
+	return opened, err
+}
+
+// connectRealm waits up to timeout for a node at endpoints to be ready.
+func (r *run) connectRealm(endpoints []string, timeout time.Duration) (connected *realm, err error) {
+	connected = &realm{run: r, endpoints: endpoints, scope: "bench-" + strings.ToLower(rand.Text()[:8]) + "/"}
+	if connected.client, err = r.openClient(client.Config{Endpoints: endpoints}); err != nil {
+		return nil, err
+	}
+	if connected.start, err = connected.waitForReadyStatus(timeout); err != nil {
+		return nil, fmt.Errorf("no node at %v is ready: %w", endpoints, err)
+	}
+	connected.name, connected.members = connected.start.Realm, connected.start.Members
+	return connected, nil
+}
+
+func (r *run) connectLocalRealm(local *fleet.Realm) (*realm, error) {
+	connected, err := r.connectRealm(local.Endpoints(), startTimeout)
+	if err == nil {
+		connected.local, connected.scope = local, ""
+	}
+	return connected, err
+}
+
+// openTarget connects to the endpoints of target, or starts one site without headquarters.
+func (r *run) openTarget(target Target) (*realm, error) {
+	if len(target.Endpoints) > 0 {
+		if r.SyncDelay != 0 || r.NodeCores != 0 {
+			return nil, errors.New("--sync-delay and --node-cores apply only to nodes that the benchmark starts; remove them or --endpoint")
+		}
+		return r.connectRealm(target.Endpoints, connectTimeout)
+	}
+	local, err := r.startFleet(fleet.Options{Shape: fleet.Shape{Sites: 1}})
+	if err != nil {
+		return nil, err
+	}
+	return r.connectLocalRealm(local.Sites()[0])
+}
+
+func (r *realm) applySyncDelay() error {
+	for _, node := range r.listLocalNodes() {
+		if err := r.setSyncDelay(node, time.Duration(r.SyncDelay)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *realm) setSyncDelay(node *fleet.Node, delay time.Duration) error {
+	return node.SetDisk(r.ctx, fleet.DiskSettings{SyncDelayMilliseconds: divide(delay, time.Millisecond)})
+}
+
+func (r *realm) listLocalNodes() []*fleet.Node {
+	if r.local == nil {
+		return nil
+	}
+	return r.local.Nodes
+}
+
+// openDrivers returns the clients of target. A negative retryTimeout disables the Go client's retries.
+func (r *realm) openDrivers(target Target, retryTimeout time.Duration) (drivers []load.Driver, err error) {
+	for range target.ClientCount {
+		if target.Interface == InterfaceHTTP {
+			driver := load.NewHTTPDriver(r.listURLsLeaderFirst())
+			r.addCleanup(func() { _ = driver.Close() })
+			drivers = append(drivers, driver)
+			continue
+		}
+		opened, err := r.openClient(client.Config{Endpoints: r.endpoints, RetryTimeout: retryTimeout})
+		if err != nil {
+			return nil, err
+		}
+		if err := opened.Connect(r.ctx); err != nil {
+			return nil, err
+		}
+		drivers = append(drivers, load.NewStoreDriver(opened))
+	}
+	return drivers, nil
+}
+
+func formatBaseURL(member api.Member) string { return "http://" + member.HTTPAddress }
+
+func (r *realm) listURLsLeaderFirst() (urls []string) {
+	for _, member := range r.members {
+		index := len(urls)
+		if member.Name == r.start.Leader {
+			index = 0
+		}
+		urls = slices.Insert(urls, index, formatBaseURL(member))
+	}
+	return urls
+}
+
+// openNodeClient returns a client that uses only the node at address.
+func (r *run) openNodeClient(address string) (*client.Client, error) {
+	return r.openClient(client.Config{Endpoints: []string{address}, DisableDiscovery: true})
+}
+
+func (r *realm) waitForReadyStatus(timeout time.Duration) (status api.Status, err error) {
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	defer cancel()
+	err = fleet.Poll(ctx, func() (err error) {
+		status, err = r.client.Status(ctx)
+		return cmp.Or(err, fleet.CheckReady(status))
+	})
+	return status, err
+}
+
+// fetchTerm waits for a leader and returns its term. A failure ends the run.
+func (r *realm) fetchTerm() uint64 {
+	status, err := r.waitForReadyStatus(startTimeout)
+	if err != nil {
+		r.abort(err)
+	}
+	return status.Term
+}
+
+// fetchEnd returns the last position of origin that the realm can read.
+func (r *realm) fetchEnd(ctx context.Context, origin string) (api.Position, error) {
+	page, err := r.client.ReadEvents(ctx, api.ReadEventsRequest{Realm: origin, Backward: true, Limit: 1})
+	if err != nil || len(page.Events) == 0 {
+		return 0, err
+	}
+	return page.Events[0].Position, nil
+}
+
+// waitForEvent blocks until the realm has served the event of origin at position.
+func (r *realm) waitForEvent(origin string, position api.Position) error {
+	for _, err := range api.SubscribeEvents(r.ctx, r.client, api.ReadEventsRequest{Realm: origin, After: api.Cursor(position - 1), Limit: 1}) {
+		return err
+	}
+	return r.ctx.Err()
+}
+
+// fillHistory appends history through writer and returns the events per second.
+func (r *realm) fillHistory(writer *load.Writer, history load.History) (float64, error) {
+	if history.EventCount == 0 {
+		return 0, nil
+	}
+	defer r.startPeriodicTask(progressInterval, func(context.Context) {
+		r.ReportProgress("%s: appended %d of %d events", r.name, writer.Ledger.CountEvents(""), history.EventCount)
+	})()
+	start := time.Now()
+	if err := writer.Fill(r.ctx, history); err != nil {
+		return 0, fmt.Errorf("fill %s: %w", r.name, err)
+	}
+	rate := divide(history.EventCount, time.Since(start).Seconds())
+	r.ReportProgress("%s: appended %d events at %.0f/s", r.name, history.EventCount, rate)
+	return rate, nil
+}
+
+// newReplayRequest returns the replay of everything that the realm has stored since the run connected.
+func (r *realm) newReplayRequest() api.ReadEventsRequest {
+	return api.ReadEventsRequest{Realm: r.name, After: api.Cursor(r.start.Position), Limit: api.MaxPageEvents}
+}
+
+// loadedRealm is the realm of a Target after its history has been appended.
+type loadedRealm struct {
+	*realm
+	drivers []load.Driver
+	writer  *load.Writer
+	// historyRate is the events per second at which the history was appended.
+	historyRate float64
+}
+
+// loadTarget opens target and appends its history. The parameter retryTimeout is as in openDrivers.
+func (r *run) loadTarget(target Target, retryTimeout time.Duration) (loaded loadedRealm, err error) {
+	if loaded.realm, err = r.openTarget(target); err != nil {
+		return loaded, err
+	}
+	if loaded.drivers, err = loaded.openDrivers(target, retryTimeout); err != nil {
+		return loaded, err
+	}
+	loaded.writer = load.NewWriter(loaded.name, loaded.scope, target.Workload, loaded.drivers...)
+	if loaded.historyRate, err = loaded.fillHistory(loaded.writer, target.History); err != nil {
+		return loaded, err
+	}
+	return loaded, loaded.applySyncDelay()
+}
+
+// Summary has the fields that the results of all benchmarks share.
+type Summary struct {
+	Benchmark string `json:"benchmark"`
+	// VerifiedEvents is the count of events that were replayed and matched their acknowledgements.
+	VerifiedEvents uint64 `json:"verified_events"`
+	// HistoryEventsPerSecond is the rate of the batched appends before the measurement.
+	HistoryEventsPerSecond float64 `json:"history_events_per_second,omitempty"`
+}
+
+// verifyEvents replays the realm through store and compares it with the acknowledgements.
+func (l loadedRealm) verifyEvents(benchmark string, store api.Store) (summary Summary, err error) {
+	l.ReportProgress("verifying %d events", l.writer.Ledger.CountEvents(""))
+	summary = Summary{Benchmark: benchmark, HistoryEventsPerSecond: l.historyRate}
+	summary.VerifiedEvents, err = l.writer.Ledger.VerifyReplay(l.ctx, load.NewStoreDriver(store), l.newReplayRequest())
+	if err == nil && summary.VerifiedEvents == 0 {
+		err = fmt.Errorf("realm %s acknowledged no append", l.name)
+	}
+	return summary, err
+}

@@ -1,0 +1,172 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/procfs"
+)
+
+const usageSampleInterval = time.Second
+
+// Usage is what the nodes of a realm consumed during a measurement.
+type Usage struct {
+	// CPUSeconds is the sum over the nodes.
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// MaxRSSBytes and MaxOpenFiles are the highest values of any node, sampled once per second.
+	MaxRSSBytes  int64 `json:"max_rss_bytes"`
+	MaxOpenFiles int   `json:"max_open_files"`
+}
+
+func (u *Usage) add(other Usage) {
+	u.CPUSeconds = divide(u.CPUSeconds+other.CPUSeconds, 1)
+	u.MaxRSSBytes = max(u.MaxRSSBytes, other.MaxRSSBytes)
+	u.MaxOpenFiles = max(u.MaxOpenFiles, other.MaxOpenFiles)
+}
+
+// usageSource returns the cumulative CPU time and the current memory and open files of one process.
+type usageSource func(ctx context.Context) (Usage, error)
+
+func readProcessUsage(pid int) (Usage, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return Usage{}, err
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return Usage{}, err
+	}
+	openFiles, err := process.FileDescriptorsLen()
+	return Usage{CPUSeconds: stat.CPUTime(), MaxRSSBytes: int64(stat.ResidentMemory()), MaxOpenFiles: openFiles}, err
+}
+
+// readPeakRSSBytes returns the highest resident memory since the start of a process, or 0 if it has exited.
+func readPeakRSSBytes(pid int) uint64 {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	status, _ := process.NewStatus()
+	return status.VmHWM
+}
+
+// readOwnCPUSeconds returns the CPU time of the load generator, including any link proxies.
+func readOwnCPUSeconds() float64 {
+	usage, _ := readProcessUsage(os.Getpid())
+	return usage.CPUSeconds
+}
+
+var metricsClient = &http.Client{Transport: &http.Transport{}, Timeout: usageSampleInterval}
+
+func scrapeProcessUsage(ctx context.Context, baseURL string) (Usage, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/metrics", nil)
+	if err != nil {
+		return Usage{}, err
+	}
+	response, err := metricsClient.Do(request)
+	if err != nil {
+		return Usage{}, err
+	}
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	readValue := func(name string) float64 {
+		for _, metric := range families[name].GetMetric() {
+			return metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+		err = fmt.Errorf("%s/metrics has no metric %s", baseURL, name)
+		return 0
+	}
+	usage := Usage{
+		CPUSeconds:   readValue("process_cpu_seconds_total"),
+		MaxRSSBytes:  int64(readValue("process_resident_memory_bytes")),
+		MaxOpenFiles: int(readValue("process_open_fds")),
+	}
+	return usage, err
+}
+
+// listUsageSources reads /proc for the nodes that the run started, and /metrics for others.
+func (r *realm) listUsageSources() (sources []usageSource) {
+	for _, node := range r.listLocalNodes() {
+		sources = append(sources, func(context.Context) (Usage, error) { return readProcessUsage(node.PID()) })
+	}
+	if r.local == nil {
+		for _, member := range r.members {
+			sources = append(sources, func(ctx context.Context) (Usage, error) { return scrapeProcessUsage(ctx, formatBaseURL(member)) })
+		}
+	}
+	return sources
+}
+
+// startUsageMeter measures until stop is called. The result is nil if no node could be sampled.
+func (r *realm) startUsageMeter() (stop func() *Usage) {
+	var total *Usage
+	sources, previousCPUSeconds := r.listUsageSources(), map[int]float64{}
+	sampleNodes := func(ctx context.Context) {
+		for index, source := range sources {
+			sample, err := source(ctx)
+			if err != nil {
+				continue
+			}
+			previous, hasPrevious := previousCPUSeconds[index]
+			previousCPUSeconds[index] = sample.CPUSeconds
+			// After a restart the CPU time is lower than before, and all of it is new.
+			if !hasPrevious {
+				sample.CPUSeconds = 0
+			} else if sample.CPUSeconds >= previous {
+				sample.CPUSeconds -= previous
+			}
+			total = cmp.Or(total, new(Usage))
+			total.add(sample)
+		}
+	}
+	sampleNodes(r.ctx)
+	stopSampling := r.startPeriodicTask(usageSampleInterval, sampleNodes)
+	return sync.OnceValue(func() *Usage {
+		stopSampling()
+		sampleNodes(r.ctx)
+		return total
+	})
+}
+
+// DiskUsage is the mean size of a node's files.
+type DiskUsage struct {
+	BytesPerNode  int64   `json:"bytes_per_node"`
+	BytesPerEvent float64 `json:"bytes_per_event"`
+	// StoreBytesPerEvent covers event logs and indexes, without the WAL, whose size does not grow with history.
+	StoreBytesPerEvent float64 `json:"store_bytes_per_event"`
+}
+
+// measureDisk returns nil for a realm that the run did not start.
+func (r *realm) measureDisk(eventCount uint64) *DiskUsage {
+	if r.local == nil {
+		return nil
+	}
+	var totalBytes, storeBytes int64
+	nodeCount := int64(len(r.local.Nodes))
+	for _, node := range r.local.Nodes {
+		totalBytes += sumFileSizes(node.DataDirectory) / nodeCount
+		storeBytes += sumFileSizes(filepath.Join(node.DataDirectory, "store")) / nodeCount
+	}
+	return &DiskUsage{BytesPerNode: totalBytes, BytesPerEvent: divide(totalBytes, eventCount), StoreBytesPerEvent: divide(storeBytes, eventCount)}
+}
+
+// sumFileSizes skips files that the running node deletes meanwhile.
+func sumFileSizes(directory string) (byteCount int64) {
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			byteCount += info.Size()
+		}
+		return nil
+	})
+	return byteCount
+}

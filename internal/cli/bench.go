@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/bench"
+	"github.com/kolvana/realmlog/internal/bench/load"
+)
+
+// benchMinHeapBytes is allocated but never touched. It makes the garbage
+// collector of the load generator, whose live heap is small, run rarely.
+const benchMinHeapBytes = 256 << 20
+
+func newBenchCommand() *cobra.Command {
+	command := newGroupCommand("bench", "Run a benchmark that verifies every answer and prints one JSON object",
+		newBenchAppendCommand(),
+		newBenchReplayCommand(),
+		newBenchCatchupCommand(),
+		newBenchFailoverCommand(),
+		newBenchRestartCommand(),
+	)
+	command.PersistentFlags().Duration("timeout", 2*time.Hour, "time after which the benchmark fails")
+	return command
+}
+
+// newBenchmarkCommand returns a command that completes host, calls measure and prints its result.
+func newBenchmarkCommand[Result any](name, summary string, host *bench.Host, measure func(ctx context.Context, endpoints []string) (Result, error)) *cobra.Command {
+	run := func(command *cobra.Command, _ []string) (err error) {
+		defer runtime.KeepAlive(make([]byte, benchMinHeapBytes))
+		if host.Executable == "" {
+			if host.Executable, err = os.Executable(); err != nil {
+				return err
+			}
+		}
+		start := time.Now()
+		host.ReportProgress = func(format string, arguments ...any) {
+			fmt.Fprintf(command.ErrOrStderr(), "%6.1fs %s\n", time.Since(start).Seconds(), fmt.Sprintf(format, arguments...))
+		}
+		timeout, _ := command.Flags().GetDuration("timeout")
+		ctx, cancel := context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("the benchmark exceeded --timeout %v", timeout))
+		defer cancel()
+		// Events cannot be deleted, so REALMLOG_ENDPOINT alone must not direct a benchmark at a realm in use.
+		var endpoints []string
+		if command.Flags().Changed("endpoint") {
+			endpoints = readEndpoints(command)
+		}
+		result, err := measure(ctx, endpoints)
+		if err != nil {
+			return err
+		}
+		return printJSON(command, result)
+	}
+	return &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: run}
+}
+
+// newTargetBenchmarkCommand is newBenchmarkCommand for options that embed target.
+func newTargetBenchmarkCommand[Options, Result any](name, summary string, options *Options, target *bench.Target, measure func(context.Context, Options) (Result, error)) *cobra.Command {
+	command := newBenchmarkCommand(name, summary, &target.Host, func(ctx context.Context, endpoints []string) (Result, error) {
+		target.Endpoints = endpoints
+		return measure(ctx, *options)
+	})
+	flags := command.Flags()
+	addBenchHostFlags(flags, &target.Host)
+	addWorkloadFlags(flags, &target.Workload, &target.History)
+	flags.StringVar(&target.Interface, "interface", bench.InterfaceGRPC, "grpc (the Go client) or http")
+	flags.IntVar(&target.ClientCount, "clients", 1, "clients that share the load, each with its own connections")
+	return command
+}
+
+func addDurationFlag(flags *pflag.FlagSet, target *api.Duration, name string, defaultValue time.Duration, usage string) {
+	flags.DurationVar((*time.Duration)(target), name, defaultValue, usage)
+}
+
+func addBenchHostFlags(flags *pflag.FlagSet, host *bench.Host) {
+	flags.IntVar(&host.Nodes, "nodes", 5, "nodes per site")
+	flags.IntVar(&host.NodeCores, "node-cores", 0, "GOMAXPROCS of a site node (default: by fleet size)")
+	addDurationFlag(flags, &host.SyncDelay, "sync-delay", 0, "delay added to each fsync of a site node")
+	flags.StringVar(&host.Directory, "data-dir", "", "directory in which the nodes get a new subdirectory (default: the temporary directory)")
+	flags.BoolVar(&host.KeepsData, "keep-data", false, "keep the nodes' data and logs")
+	flags.StringVar(&host.Executable, "node-binary", "", "realmlog binary that the nodes run (default: this one)")
+}
+
+// addWorkloadFlags takes the default of --events from history.
+func addWorkloadFlags(flags *pflag.FlagSet, workload *load.Workload, history *load.History) {
+	flags.Uint64Var(&workload.Seed, "seed", 1, "seed of the generated events")
+	flags.IntVar(&workload.StreamCount, "streams", 50_000, "streams per realm")
+	flags.Float64Var(&workload.Skew, "skew", 1.1, "Zipf exponent of the traffic over streams; 0 is uniform")
+	flags.IntVar(&workload.PayloadBytes, "payload-bytes", 0, "data bytes per event (default: a JSON sensor reading of about 251)")
+	flags.BoolVar(&workload.Incompressible, "incompressible", false, "use random bytes as data")
+	flags.Int64Var(&history.EventCount, "events", history.EventCount, "events per realm that are appended before the measurement")
+	flags.IntVar(&history.BatchEvents, "batch-events", 100, "events per append for --events")
+}
+
+func newBenchAppendCommand() *cobra.Command {
+	var options bench.AppendOptions
+	command := newTargetBenchmarkCommand("append", "Measure the throughput and latency of single-event appends", &options, &options.Target, bench.MeasureAppend)
+	flags := command.Flags()
+	addDurationFlag(flags, &options.Duration, "duration", 10*time.Second, "measured time")
+	addDurationFlag(flags, &options.Warmup, "warmup", time.Second, "time under load before the measurement")
+	flags.Float64Var(&options.Rate, "rate", 0, "appends per second in an open loop (default: a closed loop)")
+	flags.IntVar(&options.Concurrency, "concurrency", 1024, "appends in flight in a closed loop")
+	flags.BoolVar(&options.Unconditional, "unconditional", false, "append with expected version any")
+	flags.BoolVar(&options.NoRetry, "no-retry", false, "count a refusal as a failure instead of retrying it")
+	flags.IntVar(&options.SubscriberCount, "subscribers", 0, "concurrent subscriptions")
+	flags.StringVar(&options.Subscription, "subscription", bench.SubscriptionRealm, "what a subscriber follows: realm, or its own stream")
+	command.MarkFlagsMutuallyExclusive("rate", "concurrency")
+	return command
+}
+
+func newBenchReplayCommand() *cobra.Command {
+	var options bench.ReplayOptions
+	options.EventCount = 2_000_000
+	command := newTargetBenchmarkCommand("replay", "Measure replays by realm, merged and filtered, and stream reads", &options, &options.Target, bench.MeasureReplay)
+	flags := command.Flags()
+	flags.IntVar(&options.ConsumerCount, "consumers", 1, "concurrent readers, each of which reads everything")
+	flags.IntVar(&options.PageEvents, "page-events", api.MaxPageEvents, "events per page of a replay")
+	flags.IntVar(&options.StreamReadCount, "stream-reads", 1000, "random streams that each consumer reads")
+	return command
+}
+
+func newBenchFailoverCommand() *cobra.Command {
+	var options bench.FailoverOptions
+	command := newTargetBenchmarkCommand("failover", "Measure the write outage after a fault of the leader", &options, &options.Target, bench.MeasureFailover)
+	flags := command.Flags()
+	flags.StringVar(&options.Fault, "fault", bench.FaultKill, "kill, pause, stop, disk-stall, or none to observe only")
+	flags.Float64Var(&options.Rate, "rate", 750, "appends per second")
+	flags.IntVar(&options.Rounds, "rounds", 5, "count of faults")
+	addDurationFlag(flags, &options.Settle, "settle", 2*time.Second, "time under load before each fault and before its repair")
+	return command
+}
+
+func newBenchRestartCommand() *cobra.Command {
+	var options bench.RestartOptions
+	options.EventCount = 2_000_000
+	command := newTargetBenchmarkCommand("restart", "Measure the return of a killed node, an empty node and a whole realm", &options, &options.Target, bench.MeasureRestart)
+	command.Flags().Float64Var(&options.Rate, "rate", 750, "live appends per second")
+	addDurationFlag(command.Flags(), &options.Baseline, "baseline", 10*time.Second, "time under live load before the first restart")
+	return command
+}
