@@ -59,6 +59,9 @@ func (e *Endpoint) Dial(ctx context.Context, address string, expected Identity, 
 	stopCancellation := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	conn, err := e.runClientHandshake(ctx, socket, expected, channel)
 	if !stopCancellation() {
+		if err == nil {
+			_ = conn.Close()
+		}
 		err = ctx.Err()
 	}
 	if err != nil {
@@ -97,6 +100,9 @@ func (e *Endpoint) serveSocket(ctx context.Context, socket net.Conn) {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	conn, handler, err := e.runServerHandshake(ctx, socket)
+	if conn != nil {
+		defer conn.Close()
+	}
 	if err != nil {
 		slog.Debug("handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err)
 		return

@@ -73,6 +73,11 @@ func (e *Endpoint) runClientHandshake(ctx context.Context, socket net.Conn, expe
 			return nil, err
 		}
 	}
+	defer func() {
+		if err != nil {
+			_ = socket.Close()
+		}
+	}()
 	if err := writeHello(socket, hello{Realm: e.Local.Realm, Node: e.Local.Node, Channel: channel}); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,113 @@
+package auth
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+const reloadInterval = 2 * time.Second
+
+// Config names the files that an Authority reads.
+type Config struct {
+	Local transport.Identity
+	// TLS is nil for plain connections.
+	TLS *TLSFiles
+	// UsersFile is optional. Without it and without TLS, every client is an admin.
+	UsersFile string
+}
+
+// Authority authenticates the connections and requests of one node.
+//
+// A connection or request is checked when it starts, and again whenever a file
+// changes. So revoking a certificate or removing a user also ends its open
+// links and subscriptions.
+type Authority struct {
+	config  Config
+	current atomic.Pointer[snapshot]
+	// sessions is the set of *session that are open.
+	sessions sync.Map
+	// passwordSlots bounds the CPU that wrong passwords can use.
+	passwordSlots chan struct{}
+	// fileContents is what Run last loaded or tried to load.
+	fileContents string
+}
+
+type session struct {
+	isValid func(*snapshot) bool
+	end     func()
+}
+
+// Open loads the files of config.
+func Open(config Config) (*Authority, error) {
+	authority := &Authority{config: config, passwordSlots: make(chan struct{}, 1)}
+	authority.fileContents = authority.readFileContents()
+	return authority, authority.Reload()
+}
+
+// Run reloads the files whenever they change, until ctx is done.
+func (a *Authority) Run(ctx context.Context) error {
+	for a.RequiresCredentials() && notify.Sleep(ctx, reloadInterval) == nil {
+		contents := a.readFileContents()
+		if contents == a.fileContents {
+			continue
+		}
+		a.fileContents = contents
+		if err := a.Reload(); err != nil {
+			slog.Error("certificates and users were not reloaded; the previous ones stay in effect", "error", err)
+		} else {
+			slog.Info("reloaded certificates and users")
+		}
+	}
+	return nil
+}
+
+// RequiresCredentials reports whether clients must authenticate.
+func (a *Authority) RequiresCredentials() bool {
+	return a.config.TLS != nil || a.config.UsersFile != ""
+}
+
+func (a *Authority) readFileContents() string {
+	paths := []string{a.config.UsersFile}
+	if files := a.config.TLS; files != nil {
+		paths = append(paths, files.CA, files.Certificate, files.Key, files.revocationsPath())
+	}
+	var contents []byte
+	for _, path := range paths {
+		// Reload reports an unreadable file.
+		content, _ := os.ReadFile(path)
+		contents = append(contents, content...)
+	}
+	return string(contents)
+}
+
+// Reload reads the files and ends the sessions that they no longer permit. After an error nothing has changed.
+func (a *Authority) Reload() error {
+	loaded, err := loadSnapshot(a.config)
+	if err != nil {
+		return err
+	}
+	a.current.Store(loaded)
+	for key := range a.sessions.Range {
+		if open := key.(*session); !open.isValid(loaded) {
+			open.end()
+		}
+	}
+	return nil
+}
+
+// trackSession registers a session that was checked against the snapshot checked.
+func (a *Authority) trackSession(checked *snapshot, open *session) (release func()) {
+	a.sessions.Store(open, nil)
+	// A Reload between the check and the registration has not seen this session.
+	if current := a.current.Load(); current != checked && !open.isValid(current) {
+		open.end()
+	}
+	return func() { a.sessions.Delete(open) }
+}

@@ -1,0 +1,129 @@
+package auth
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/crypto/bcrypt"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/certs"
+)
+
+// Credentials is what a client presents with a request.
+type Credentials struct {
+	// Authorization is the header of that name. It takes precedence over a certificate.
+	Authorization string
+	// TLS is nil on a plain connection.
+	TLS *tls.ConnectionState
+}
+
+var (
+	anonymousAdmin   = NewAdmin("anonymous")
+	errWrongPassword = errors.New("the user name or password is wrong")
+)
+
+// principalResolver finds the principal of credentials whose expensive check has passed.
+type principalResolver func(*snapshot) (*Principal, error)
+
+// Authenticate returns a context that carries the client's principal, or
+// api.CodeUnauthenticated. The context is canceled if a reload invalidates the
+// credentials or changes the grants. Call release when the request has ended.
+func (a *Authority) Authenticate(ctx context.Context, credentials Credentials) (_ context.Context, release func(), err error) {
+	if !a.RequiresCredentials() {
+		return WithPrincipal(ctx, anonymousAdmin), func() {}, nil
+	}
+	current := a.current.Load()
+	var principal *Principal
+	resolvePrincipal, err := a.selectResolver(ctx, current, credentials)
+	if err == nil {
+		principal, err = resolvePrincipal(current)
+	}
+	if err != nil {
+		return nil, nil, api.AsError(err, api.CodeUnauthenticated)
+	}
+	ctx, cancel := context.WithCancel(WithPrincipal(ctx, principal))
+	releaseSession := a.trackSession(current, &session{end: cancel, isValid: func(loaded *snapshot) bool {
+		reloaded, err := resolvePrincipal(loaded)
+		return err == nil && slices.Equal(reloaded.Grants, principal.Grants)
+	}})
+	return ctx, func() { releaseSession(); cancel() }, nil
+}
+
+func (a *Authority) selectResolver(ctx context.Context, current *snapshot, credentials Credentials) (principalResolver, error) {
+	request := http.Request{Header: http.Header{"Authorization": {credentials.Authorization}}}
+	if name, password, isBasic := request.BasicAuth(); isBasic {
+		verified := current.users.FindUser(name)
+		return func(loaded *snapshot) (*Principal, error) {
+			return loaded.findPrincipal(errWrongPassword, func(user User) bool {
+				return user.Name == name && user.PasswordBcrypt == verified.PasswordBcrypt
+			})
+		}, a.verifyPassword(ctx, current, verified, password)
+	}
+	if scheme, token, _ := strings.Cut(credentials.Authorization, " "); strings.EqualFold(scheme, "Bearer") {
+		hash := hashToken(token)
+		return func(loaded *snapshot) (*Principal, error) {
+			return loaded.findPrincipal(errors.New("the token is unknown"), func(user User) bool { return user.TokenSHA256 == hash })
+		}, nil
+	}
+	if credentials.Authorization != "" {
+		return nil, errors.New("the Authorization header must use the Basic or Bearer scheme")
+	}
+	if credentials.TLS == nil || len(credentials.TLS.PeerCertificates) == 0 {
+		return nil, errors.New("the request has no client certificate, token or password")
+	}
+	return func(loaded *snapshot) (*Principal, error) {
+		subject, err := loaded.verifyCertificate(credentials.TLS.PeerCertificates[0])
+		switch {
+		case err != nil:
+			return nil, err
+		case subject.Realm != a.config.Local.Realm:
+			return nil, fmt.Errorf("the certificate of %q is for realm %q, not %q", subject.Name, subject.Realm, a.config.Local.Realm)
+		case subject.Kind == certs.KindNode:
+			return NewAdmin(subject.Name), nil
+		}
+		notFound := fmt.Errorf("the users file has no user %q", subject.Name)
+		return loaded.findPrincipal(notFound, func(user User) bool { return user.Name == subject.Name })
+	}, nil
+}
+
+func (s *snapshot) findPrincipal(notFound error, matches func(User) bool) (*Principal, error) {
+	user := s.users.findMatch(matches)
+	if user == nil {
+		return nil, notFound
+	}
+	return &Principal{Name: user.Name, Grants: user.Grants}, nil
+}
+
+// verifyPassword runs bcrypt once per user and snapshot for the right password. The parameter user may be nil.
+func (a *Authority) verifyPassword(ctx context.Context, current *snapshot, user *User, password string) error {
+	if user == nil {
+		return errWrongPassword
+	}
+	digest := sha256.Sum256([]byte(password))
+	isCached := func() bool {
+		cached, found := current.verifiedPasswords.Load(user.Name)
+		return found && subtle.ConstantTimeCompare(cached.([]byte), digest[:]) == 1
+	}
+	if isCached() {
+		return nil
+	}
+	select {
+	case a.passwordSlots <- struct{}{}:
+		defer func() { <-a.passwordSlots }()
+	case <-ctx.Done():
+		return api.Errorf(api.CodeOverloaded, "the password check did not start: %v", ctx.Err())
+	}
+	if !isCached() && bcrypt.CompareHashAndPassword([]byte(user.PasswordBcrypt), []byte(password)) != nil {
+		return errWrongPassword
+	}
+	current.verifiedPasswords.Store(user.Name, digest[:])
+	return nil
+}

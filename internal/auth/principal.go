@@ -1,0 +1,99 @@
+// Package auth authenticates nodes and clients from local files, so that it
+// works while a site is cut off, and describes what a client may do.
+package auth
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// Role is a set of operations.
+type Role string
+
+// Roles. RoleAdmin includes all others, and RoleWorker includes RoleRead.
+const (
+	RoleRead   Role = "read"
+	RoleAppend Role = "append"
+	RoleWorker Role = "worker"
+	RoleAdmin  Role = "admin"
+)
+
+func (r Role) includes(other Role) bool {
+	return r == other || r == RoleAdmin || r == RoleWorker && other == RoleRead
+}
+
+// Grant gives a role for the streams that start with Prefix, which includes the
+// realm. Its text form is ROLE or ROLE:PREFIX.
+type Grant struct {
+	Role   Role
+	Prefix string
+}
+
+func (g Grant) String() string {
+	if g.Prefix == "" {
+		return string(g.Role)
+	}
+	return string(g.Role) + ":" + g.Prefix
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (g Grant) MarshalText() ([]byte, error) { return []byte(g.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler. It refuses "ROLE:", which
+// an unset shell variable produces and which would cover every stream.
+func (g *Grant) UnmarshalText(text []byte) error {
+	role, prefix, hasPrefix := strings.Cut(string(text), ":")
+	if !slices.Contains([]Role{RoleRead, RoleAppend, RoleWorker, RoleAdmin}, Role(role)) || hasPrefix && prefix == "" {
+		return fmt.Errorf("grant %q must be ROLE or ROLE:STREAM_PREFIX, with the role read, append, worker or admin", text)
+	}
+	*g = Grant{Role: Role(role), Prefix: prefix}
+	return nil
+}
+
+// Principal is an authenticated client. It is immutable.
+type Principal struct {
+	Name   string
+	Grants []Grant
+}
+
+// NewAdmin returns a principal that may do everything.
+func NewAdmin(name string) *Principal {
+	return &Principal{Name: name, Grants: []Grant{{Role: RoleAdmin}}}
+}
+
+// Allows reports whether the principal has role for every stream that starts with prefix.
+func (p *Principal) Allows(role Role, prefix string) bool {
+	for _, grant := range p.Grants {
+		if grant.Role.includes(role) && strings.HasPrefix(prefix, grant.Prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// Require returns api.CodePermissionDenied unless Allows is true.
+func (p *Principal) Require(role Role, prefix string) error {
+	if p.Allows(role, prefix) {
+		return nil
+	}
+	return api.Errorf(api.CodePermissionDenied, "user %q lacks the grant %q", p.Name, Grant{Role: role, Prefix: prefix})
+}
+
+type principalKey struct{}
+
+// WithPrincipal returns a context that carries principal.
+func WithPrincipal(ctx context.Context, principal *Principal) context.Context {
+	return context.WithValue(ctx, principalKey{}, principal)
+}
+
+// PrincipalFrom returns the principal of ctx, or one without grants.
+func PrincipalFrom(ctx context.Context) *Principal {
+	if principal, found := ctx.Value(principalKey{}).(*Principal); found {
+		return principal
+	}
+	return &Principal{Name: "anonymous"}
+}

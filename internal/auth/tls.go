@@ -1,0 +1,93 @@
+package auth
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+// ClientPortTLS returns the TLS configuration of the HTTP and gRPC ports, or nil
+// without TLS. A client certificate is optional, and Authenticate verifies it.
+func (a *Authority) ClientPortTLS() *tls.Config {
+	if a.config.TLS == nil {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12,
+		ClientAuth: tls.RequestClientCert,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &a.current.Load().keyPair, nil
+		},
+	}
+}
+
+// CertificateExpiry returns when the node's certificate expires, or the zero time without TLS.
+func (a *Authority) CertificateExpiry() time.Time {
+	if a.config.TLS == nil {
+		return time.Time{}
+	}
+	return a.current.Load().keyPair.Leaf.NotAfter
+}
+
+// NodeSecurity returns mutual TLS for connections between nodes, or nil without TLS.
+func (a *Authority) NodeSecurity() transport.Security {
+	if a.config.TLS == nil {
+		return nil
+	}
+	return nodeSecurity{a}
+}
+
+type nodeSecurity struct{ authority *Authority }
+
+func (s nodeSecurity) SecureClient(ctx context.Context, socket net.Conn) (net.Conn, transport.Identity, error) {
+	return s.runHandshake(ctx, socket, tls.Client)
+}
+
+func (s nodeSecurity) SecureServer(ctx context.Context, socket net.Conn) (net.Conn, transport.Identity, error) {
+	return s.runHandshake(ctx, socket, tls.Server)
+}
+
+func (s nodeSecurity) runHandshake(
+	ctx context.Context, socket net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn,
+) (_ net.Conn, identity transport.Identity, err error) {
+	current := s.authority.current.Load()
+	conn := wrap(socket, &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{current.keyPair},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		// VerifyConnection replaces the host name check: a node is identified by
+		// its realm and name, because NAT changes its address.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			identity, err = current.verifyNode(state.PeerCertificates)
+			return err
+		},
+	})
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return nil, transport.Identity{}, err
+	}
+	chain := conn.ConnectionState().PeerCertificates
+	release := s.authority.trackSession(current, &session{
+		isValid: func(loaded *snapshot) bool {
+			_, err := loaded.verifyNode(chain)
+			return err == nil
+		},
+		end: func() { _ = socket.Close() },
+	})
+	return &nodeConn{Conn: conn, release: release}, identity, nil
+}
+
+type nodeConn struct {
+	*tls.Conn
+	release func()
+}
+
+// Close skips the TLS close alert, whose write blocks for seconds on a silent link.
+func (c *nodeConn) Close() error {
+	c.release()
+	return c.NetConn().Close()
+}

@@ -1,0 +1,100 @@
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/crypto/bcrypt"
+
+	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/yamlfile"
+)
+
+// User is an entry of a users file. A client certificate with the user's name
+// authenticates it, as do its token and password if they are set.
+type User struct {
+	Name           string  `yaml:"name" json:"name"`
+	Grants         []Grant `yaml:"grants" json:"grants"`
+	TokenSHA256    string  `yaml:"token_sha256,omitempty" json:"-"`
+	PasswordBcrypt string  `yaml:"password_bcrypt,omitempty" json:"-"`
+}
+
+// UsersFile is the content of a users file.
+type UsersFile struct {
+	Users []User `yaml:"users" json:"users"`
+}
+
+// ReadUsersFile reads and validates the file at path.
+func ReadUsersFile(path string) (file UsersFile, err error) {
+	if err := yamlfile.Read(path, &file); err != nil {
+		return UsersFile{}, err
+	}
+	if err := file.validate(); err != nil {
+		return UsersFile{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
+}
+
+func (f UsersFile) validate() error {
+	for index, user := range f.Users {
+		if err := certs.ValidateName(user.Name); err != nil {
+			return err
+		}
+		if f.FindUser(user.Name) != &f.Users[index] {
+			return fmt.Errorf("user %q appears twice", user.Name)
+		}
+	}
+	return nil
+}
+
+// Write validates the content and replaces the file at path, readable by its owner only.
+func (f UsersFile) Write(path string) error {
+	if err := f.validate(); err != nil {
+		return err
+	}
+	content, err := yaml.Marshal(f)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomic(new(vfs.OS), path, content)
+}
+
+// FindUser returns the entry with name, or nil.
+func (f UsersFile) FindUser(name string) *User {
+	return f.findMatch(func(user User) bool { return user.Name == name })
+}
+
+func (f UsersFile) findMatch(matches func(User) bool) *User {
+	if index := slices.IndexFunc(f.Users, matches); index >= 0 {
+		return &f.Users[index]
+	}
+	return nil
+}
+
+// GenerateToken replaces the user's token and returns it. Only its hash is kept.
+func (u *User) GenerateToken() string {
+	token := "rlt_" + rand.Text()
+	u.TokenSHA256 = hashToken(token)
+	return token
+}
+
+func hashToken(token string) string {
+	hash := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(hash[:])
+}
+
+// SetPassword replaces the user's password. Only its hash is kept.
+func (u *User) SetPassword(password string) error {
+	if password == "" {
+		return errors.New("the password is empty")
+	}
+	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
+	u.PasswordBcrypt = string(hash)
+	return err
+}
