@@ -22,8 +22,7 @@ type Builds interface {
 	ApplyJobs(ctx context.Context, request ApplyJobsRequest) (JobList, error)
 	DeleteJob(ctx context.Context, request JobRequest) (JobInfo, error)
 	GetJob(ctx context.Context, request JobRequest) (JobInfo, error)
-	// ListJobs lists the jobs that a realm has published, and for the local
-	// realm also those that it runs for trusted realms.
+	// ListJobs lists the jobs that a realm has published or has imported from trusted realms.
 	ListJobs(ctx context.Context, request BuildListRequest) (JobList, error)
 
 	CreateWant(ctx context.Context, request CreateWantRequest) (Want, error)
@@ -72,6 +71,8 @@ const (
 	MaxRunInputs = 2_000
 	// MaxTaintPartitions bounds the partitions that the range of a taint names.
 	MaxTaintPartitions = 10_000
+	// MaxListedTaintPartitions bounds Taint.Partitions. The cascade itself has no bound.
+	MaxListedTaintPartitions = 50_000
 	// MaxBackfillPartitions bounds the partitions that the range of a backfill names.
 	MaxBackfillPartitions = 10_000_000
 	// DefaultBuildListLimit and MaxBuildListLimit bound a page of a list.

@@ -57,7 +57,7 @@ type Partition struct {
 	// Inputs are the instances that the current instance was built from.
 	Inputs []Instance `json:"inputs,omitempty"`
 	// Consumers are the current instances built from this one, in its own realm
-	// and the local realm. A list leaves them out.
+	// and the local realm, up to MaxBuildListLimit. A list leaves them out.
 	Consumers []Instance `json:"consumers,omitempty"`
 }
 

@@ -13,6 +13,11 @@ import (
 // GenerateNonce returns a random identifier of 60 bits.
 func GenerateNonce() string { return strings.ToLower(rand.Text()[:12]) }
 
+// IsConflict reports whether an append was refused because another writer came first.
+func IsConflict(err error) bool {
+	return api.CodeOf(err) == api.CodeWrongExpectedVersion || api.CodeOf(err) == api.CodeStreamSealed
+}
+
 // Batch builds one atomic append. Its event IDs derive from its own ID, so a
 // retry is a duplicate, and a racing writer with another ID gets a conflict.
 type Batch struct {
@@ -130,6 +135,16 @@ func (b *Batch) CancelWant(id, wantPartition string, outcome WantOutcome) {
 // EndBackfill seals an existing backfill.
 func (b *Batch) EndBackfill(id string, state api.BackfillState, progress BackfillProgress) {
 	b.AddFinal(KindBackfill.Stream(b.realm, id), api.StreamExists, BackfillEndTypes[state], progress)
+}
+
+// CancelBackfill is CancelWant for a backfill.
+func (b *Batch) CancelBackfill(id, partitions string, progress BackfillProgress) {
+	if owner := partition.Realm(partitions); owner != b.realm {
+		b.Add(KindBackfill.Stream(b.realm, id), api.StreamExists, TypeBackfillCancelRequested, Empty{})
+		b.SendMessage(owner, Message{ID: id, CancelBackfill: true})
+		return
+	}
+	b.EndBackfill(id, api.BackfillCanceled, progress)
 }
 
 // ScheduleRun starts a run. The condition on partitionVersion, at which the

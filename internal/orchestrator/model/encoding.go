@@ -3,6 +3,7 @@ package model
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
@@ -49,6 +50,11 @@ func checkFormat(event api.Event) error {
 		return codec.ErrNewerFormat
 	}
 	return nil
+}
+
+// ReportMalformed logs that event is skipped.
+func ReportMalformed(event api.Event, cause error) {
+	slog.Warn("skipped a malformed build event", "stream", event.Stream, "version", event.Version, "type", event.Type, "error", cause)
 }
 
 // FormatMessage formats a message and truncates it to MaxMessageBytes.

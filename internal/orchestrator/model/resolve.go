@@ -25,17 +25,17 @@ func DescribeMissingJob(name string) string {
 	return FormatMessage("no job matches partition %q; see `realmlog job list`", name)
 }
 
-// Resolve reads the heads of a partition of the state's realm, of its declared
+// Resolve reads the heads of a partition of the jobs' realm, of its declared
 // inputs and of discoveredInputs.
-func (s *State) Resolve(reader Reader, name string, discoveredInputs []string) (resolution Resolution, err error) {
+func (jobs JobSet) Resolve(reader Reader, name string, discoveredInputs []string) (resolution Resolution, err error) {
 	if resolution.Head, err = reader.ReadPartition(name); err != nil || resolution.Head.State == api.PartitionBuilt {
 		return resolution, err
 	}
-	if resolution.Job, resolution.Parameters = s.FindJob(name); resolution.Job == nil {
+	if resolution.Job, resolution.Parameters = jobs.FindJob(name); resolution.Job == nil {
 		resolution.Failure = DescribeMissingJob(name)
 		return resolution, nil
 	}
-	inputs, err := resolution.Job.Spec.ExpandInputs(s.Realm, resolution.Parameters)
+	inputs, err := resolution.Job.Spec.ExpandInputs(partition.Realm(name), resolution.Parameters)
 	if err == nil {
 		err = resolution.readInputs(reader, mergeNames(inputs, discoveredInputs))
 	}

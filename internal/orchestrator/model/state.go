@@ -35,7 +35,7 @@ type State struct {
 	Imports map[string]StreamImported
 
 	// The remaining fields are indexes over those above.
-	activeJobs []*Job
+	activeJobs JobSet
 	// inputWants is keyed by parent partition, then by input partition.
 	inputWants map[string]map[string]*Want
 	loads      map[Key]Load
@@ -201,13 +201,16 @@ func (s *State) notify(kind Kind, name string) {
 	}
 }
 
-// ActiveJobs returns the jobs that the realm runs, in order of precedence.
-func (s *State) ActiveJobs() []*Job { return s.activeJobs }
+// JobSet is the jobs that one realm runs, in order of precedence. It is immutable.
+type JobSet []*Job
 
-// FindJob returns the job that builds a local partition, or nil, and the values of its variables.
-func (s *State) FindJob(partition string) (*Job, map[string]string) {
+// ActiveJobs returns the jobs that the realm runs.
+func (s *State) ActiveJobs() JobSet { return s.activeJobs }
+
+// FindJob returns the job that builds a partition, or nil, and the values of its variables.
+func (jobs JobSet) FindJob(partition string) (*Job, map[string]string) {
 	_, path := api.SplitStream(partition)
-	for _, job := range s.activeJobs {
+	for _, job := range jobs {
 		if values, matches := job.Spec.Pattern.Match(path); matches {
 			return job, values
 		}

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"errors"
-	"log/slog"
 	"maps"
 	"path"
 	"slices"
@@ -99,7 +98,7 @@ func skipMalformed(event api.Event, cause error) error {
 	if errors.Is(cause, codec.ErrNewerFormat) {
 		return cause
 	}
-	slog.Warn("skipped a malformed build event", "stream", event.Stream, "version", event.Version, "error", cause)
+	model.ReportMalformed(event, cause)
 	return nil
 }
 

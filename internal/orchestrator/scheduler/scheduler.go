@@ -60,7 +60,7 @@ type Environment struct {
 	Monotonic time.Duration
 	// Reader must be at least as current as the State.
 	Reader       model.Reader
-	ReadTopology func() model.Topology
+	ReadTopology func() (model.Topology, error)
 }
 
 // Decision is one atomic append.
@@ -103,6 +103,7 @@ type Scheduler struct {
 
 	environment Environment
 	decisions   []*Decision
+	hasBacklog  bool
 }
 
 // plan is derived from the State, and is rebuilt in each epoch.
@@ -140,15 +141,12 @@ func (s *Scheduler) PollInterval() time.Duration {
 }
 
 // HasBacklog reports whether the last round left work that the next Plan can do at once.
-func (s *Scheduler) HasBacklog() bool { return s.hasEpoch && !s.isAwaitingRound() && s.dirty.Len() > 0 }
-
-func (s *Scheduler) isAwaitingRound() bool {
-	return s.inFlightCount > 0 || s.state.Position < s.awaitedPosition
-}
+func (s *Scheduler) HasBacklog() bool { return s.hasBacklog }
 
 // Plan returns the decisions of the next round.
 func (s *Scheduler) Plan(environment Environment) []*Decision {
-	if s.isAwaitingRound() {
+	s.hasBacklog = false
+	if s.inFlightCount > 0 || s.state.Position < s.awaitedPosition {
 		return nil
 	}
 	s.environment, s.decisions = environment, nil
@@ -182,7 +180,9 @@ func (s *Scheduler) planRound() {
 	changesJobs := false
 	if isPollDue {
 		s.nextPoll = s.environment.Monotonic + s.PollInterval()
-		s.topology = s.environment.ReadTopology()
+		if topology, err := s.environment.ReadTopology(); err == nil {
+			s.topology = topology
+		}
 		changesJobs = s.planImports()
 		s.planSchedules()
 	}
@@ -194,6 +194,7 @@ func (s *Scheduler) planRound() {
 	s.planBackfills(isPollDue)
 	s.evaluateDirty()
 	s.assignRuns()
+	s.hasBacklog = s.dirty.Len() > 0
 }
 
 // Complete reports the outcome of a decision's append at the monotonic time now.
@@ -290,11 +291,11 @@ func (s *Scheduler) isDelayed(key model.Key) bool {
 
 func (s *Scheduler) recordFailure(key model.Key, err error) {
 	next := retry{maxImmediateRetries, s.environment.Monotonic + transientRetryDelay}
-	switch code := api.CodeOf(err); {
-	case code == api.CodeWrongExpectedVersion || code == api.CodeStreamSealed:
+	switch {
+	case model.IsConflict(err):
 		next.failureCount = s.retries[key].failureCount + 1
 		s.markDirty(key)
-	case !api.IsTransient(err) && code != api.CodeOutcomeUnknown:
+	case !api.IsTransient(err) && api.CodeOf(err) != api.CodeOutcomeUnknown:
 		next.resetAt = s.environment.Monotonic + permanentRetryDelay
 		slog.Warn("scheduler step failed", "realm", s.state.Realm, "kind", key.Kind, "name", key.Name, "error", err)
 	}

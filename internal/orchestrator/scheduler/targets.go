@@ -97,7 +97,7 @@ func (s *Scheduler) expireWants(name string, target *model.Target) (hasExpired b
 }
 
 func (s *Scheduler) resolveTarget(name string, target *model.Target) (*candidate, error) {
-	resolution, err := s.state.Resolve(s.readPastInvalidations, name, target.DiscoveredInputs)
+	resolution, err := s.state.ActiveJobs().Resolve(s.readPastInvalidations, name, target.DiscoveredInputs)
 	switch {
 	case err != nil || resolution.Head.Position > s.state.Position:
 		// A record that the State does not include marks the partition dirty when it is applied.

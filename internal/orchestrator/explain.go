@@ -1,0 +1,173 @@
+package orchestrator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+const maxBlockerCount = 200
+
+// diagnosis is what the scheduler of a partition's realm would find. For
+// another realm it lacks what only that realm's State has: retry times and slot use.
+type diagnosis struct {
+	model.Resolution
+	retryAt time.Time
+}
+
+func (q *query) diagnosePartition(name string) (result diagnosis, err error) {
+	var jobs model.JobSet
+	var discoveredInputs []string
+	if partition.Realm(name) != q.config.Realm {
+		if result.Head, err = q.reader.ReadPartition(name); err != nil {
+			return result, err
+		}
+		discoveredInputs = result.Head.DiscoveredInputs
+	}
+	if err = q.withState(partition.Realm(name), func(state *model.State) {
+		jobs = state.ActiveJobs()
+		if target := state.Targets[name]; target != nil {
+			discoveredInputs, result.retryAt = target.DiscoveredInputs, target.RetryAt
+		}
+	}); err != nil {
+		return result, err
+	}
+	result.Resolution, err = jobs.Resolve(q.reader, name, discoveredInputs)
+	return result, err
+}
+
+// explanation collects blockers depth first.
+type explanation struct {
+	*query
+	blockers []api.Blocker
+	visited  map[string]bool
+}
+
+// ExplainWant implements api.Builds.
+func (o *Orchestrator) ExplainWant(ctx context.Context, request api.GetRequest) (api.WantExplanation, error) {
+	e := explanation{query: o.newQuery(ctx), blockers: []api.Blocker{}, visited: make(map[string]bool)}
+	want, err := getItem(e.query, describeWant, request)
+	if err == nil {
+		err = e.explainWant(want, 0)
+	}
+	return api.WantExplanation{Want: want, Blockers: e.blockers}, err
+}
+
+func (e *explanation) explainWant(want api.Want, depth int) (err error) {
+	blocker := api.Blocker{Partition: want.Partition, Depth: depth, RunID: want.RunID}
+	switch {
+	case want.PendingDelivery:
+		blocker.Kind = api.BlockerDelivery
+		blocker.Message, err = e.addLastContact(fmt.Sprintf("realm %s has not answered the request", partition.Realm(want.Partition)), want.Partition)
+	case want.State == api.WantFailed && want.Message == model.DescribeMissingJob(want.Partition):
+		blocker.Kind, blocker.Message = api.BlockerNoJob, want.Message
+	case want.State == api.WantFailed:
+		blocker.Kind, blocker.Message = api.BlockerFailure, want.Message
+	case want.State.IsTerminal():
+		return nil
+	default:
+		return e.explainPartition(want.Partition, depth)
+	}
+	e.blockers = append(e.blockers, blocker)
+	return err
+}
+
+// addLastContact says, in a message about another realm's partition, how old the information is.
+func (e *explanation) addLastContact(message, name string) (string, error) {
+	realm := partition.Realm(name)
+	if realm == e.config.Realm {
+		return message, nil
+	}
+	status, err := e.config.Store.Status(e.ctx)
+	for _, mirror := range status.Mirrors {
+		if mirror.Realm == realm && mirror.LastContact != nil {
+			return fmt.Sprintf("%s; %s was last heard from at %s", message, realm, mirror.LastContact.UTC().Format(time.RFC3339)), nil
+		}
+	}
+	return fmt.Sprintf("%s; %s has not been heard from", message, realm), err
+}
+
+func (e *explanation) explainPartition(name string, depth int) error {
+	diagnosis, err := e.diagnosePartition(name)
+	if err != nil {
+		return err
+	}
+	blocker := api.Blocker{Partition: name, Depth: depth}
+	if diagnosis.Head.State == api.PartitionBuilding || diagnosis.Head.State == api.PartitionFailed {
+		blocker.RunID = diagnosis.Head.RunID
+	}
+	if blocker.Kind, blocker.Message, err = e.classifyBlocker(name, diagnosis); err == nil {
+		blocker.Message, err = e.addLastContact(blocker.Message, name)
+	}
+	e.blockers, e.visited[name] = append(e.blockers, blocker), true
+	for _, input := range diagnosis.Missing {
+		if err == nil && !e.visited[input] && len(e.blockers) < maxBlockerCount {
+			err = e.explainInput(name, input, depth+1)
+		}
+	}
+	return err
+}
+
+func (e *explanation) explainInput(parent, input string, depth int) error {
+	var wantID string
+	err := e.withState(e.config.Realm, func(state *model.State) {
+		if want := state.InputWants(parent)[input]; want != nil {
+			wantID = want.ID
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if wantID == "" || partition.Realm(input) == e.config.Realm {
+		return e.explainPartition(input, depth)
+	}
+	want, _, err := describeWant(e.query, e.config.Realm, wantID)
+	if err != nil {
+		return err
+	}
+	return e.explainWant(want, depth)
+}
+
+func (e *explanation) classifyBlocker(name string, d diagnosis) (kind api.BlockerKind, message string, err error) {
+	switch isRemote := partition.Realm(name) != e.config.Realm; {
+	case d.Head.State == api.PartitionBuilt:
+		return api.BlockerScheduler, "it is built, and the scheduler has not recorded that yet", nil
+	case d.Head.State == api.PartitionBuilding:
+		return api.BlockerRunning, fmt.Sprintf("run %s has been live since %s", d.Head.RunID, d.Head.Time.Format(time.RFC3339)), nil
+	case d.Job == nil:
+		return api.BlockerNoJob, d.Failure, nil
+	case d.Failure != "":
+		return api.BlockerFailure, d.Failure, nil
+	case len(d.Missing) > 0:
+		return api.BlockerInput, fmt.Sprintf("%d of %d inputs are not built; the first is %s", len(d.Missing), len(d.Missing)+len(d.Inputs), d.Missing[0]), nil
+	case d.retryAt.After(e.config.Now()):
+		return api.BlockerRetry, fmt.Sprintf("run %s failed: %s; the next attempt is at %s", d.Head.RunID, d.Head.Message, d.retryAt.Format(time.RFC3339)), nil
+	case isRemote && d.Head.State == api.PartitionFailed:
+		return api.BlockerRetry, fmt.Sprintf("run %s failed: %s; the next attempt has not started", d.Head.RunID, d.Head.Message), nil
+	}
+	err = e.withState(partition.Realm(name), func(state *model.State) {
+		target := state.Targets[name]
+		isBackground := target != nil && target.ComputeRank(d.Job.Info.Priority).Background
+		_, kind = state.NewCapacity().SelectWorker(d.Job, isBackground)
+	})
+	kind, message = e.describeCapacity(name, kind, d.Job.Info)
+	return kind, message, err
+}
+
+func (e *explanation) describeCapacity(name string, kind api.BlockerKind, job api.JobInfo) (api.BlockerKind, string) {
+	switch {
+	case kind == api.BlockerWorker && len(job.Labels) > 0:
+		return kind, fmt.Sprintf("no ready worker has the labels %q of job %s; see `realmlog worker list`", job.Labels, job.Name)
+	case kind == api.BlockerWorker:
+		return kind, "no worker is ready, so there is no slot; see `realmlog worker list`"
+	case kind == api.BlockerConcurrency:
+		return kind, fmt.Sprintf("job %s has no free slot within its max_concurrency of %d", job.Name, job.MaxConcurrency)
+	case kind == api.BlockerSlot || partition.Realm(name) != e.config.Realm:
+		return api.BlockerSlot, fmt.Sprintf("it needs a free slot for job %s", job.Name)
+	}
+	return api.BlockerScheduler, "it is ready, and the scheduler has not assigned a slot yet"
+}

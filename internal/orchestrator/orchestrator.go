@@ -1,0 +1,187 @@
+// Package orchestrator runs a realm's builds on one node. It folds the realm's
+// build streams, drives the scheduler while the node leads, and implements api.Builds.
+package orchestrator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/scheduler"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+const (
+	// followerFoldDelay batches the fold on a node that does not schedule.
+	followerFoldDelay   = 250 * time.Millisecond
+	transientErrorDelay = 100 * time.Millisecond
+	permanentErrorDelay = 10 * time.Second
+	// schedulerReadTimeout keeps a mirror that is being filled in from stalling a round.
+	schedulerReadTimeout  = 250 * time.Millisecond
+	minLeaseTimeout       = 100 * time.Millisecond
+	minHeartbeatsPerLease = 2
+)
+
+// Config configures an Orchestrator.
+type Config struct {
+	// Store is this node's own. A stale read must see what an earlier read has seen.
+	Store       api.Store
+	Realm, Node string
+	// Leadership reports whether this node should schedule, and returns a channel that is closed when that may have changed.
+	Leadership func() (isLeader bool, changed <-chan struct{})
+	// Now returns the median of the nodes' clocks.
+	Now func() time.Time
+	// HeartbeatInterval, LeaseTimeout and TrustedRealms are as in scheduler.Config.
+	HeartbeatInterval, LeaseTimeout time.Duration
+	TrustedRealms                   []string
+	// FS and Directory hold a checkpoint, which is derived and may be deleted.
+	FS        vfs.FS
+	Directory string
+}
+
+// Orchestrator implements api.Builds on any node.
+type Orchestrator struct {
+	config Config
+	fold   *fold
+}
+
+var _ api.Builds = (*Orchestrator)(nil)
+
+// New returns an Orchestrator. It does no I/O.
+func New(config Config) *Orchestrator {
+	return &Orchestrator{config: config, fold: &fold{config: config, lock: semaphore.NewWeighted(1)}}
+}
+
+func (o *Orchestrator) newSchedulerConfig() scheduler.Config {
+	return scheduler.Config{
+		Node: o.config.Node, Nonce: model.GenerateNonce(), TrustedRealms: o.config.TrustedRealms,
+		HeartbeatInterval: o.config.HeartbeatInterval, LeaseTimeout: o.config.LeaseTimeout,
+	}.WithDefaults()
+}
+
+// Run blocks until ctx is done. Only an invalid configuration is an error: a
+// fault in builds must not stop the node's store.
+func (o *Orchestrator) Run(ctx context.Context) error {
+	if timing := o.newSchedulerConfig(); timing.HeartbeatInterval <= 0 || timing.LeaseTimeout < max(minLeaseTimeout, minHeartbeatsPerLease*timing.HeartbeatInterval) {
+		return fmt.Errorf("lease_timeout %s must be at least %s and at least %d times a positive heartbeat_interval, which is %s",
+			timing.LeaseTimeout, minLeaseTimeout, minHeartbeatsPerLease, timing.HeartbeatInterval)
+	}
+	var group sync.WaitGroup
+	group.Go(func() { repeatStep(ctx, o.followLog) })
+	repeatStep(ctx, o.scheduleWhileLeader)
+	group.Wait()
+	return nil
+}
+
+// repeatStep calls step until ctx is done, with a delay after an error.
+func repeatStep(ctx context.Context, step func(context.Context) error) {
+	for ctx.Err() == nil {
+		switch err := step(ctx); {
+		case api.IsTransient(err):
+			_ = notify.Sleep(ctx, transientErrorDelay)
+		case err != nil && ctx.Err() == nil:
+			slog.Error("builds are suspended on this node", "error", err)
+			_ = notify.Sleep(ctx, permanentErrorDelay)
+		}
+	}
+}
+
+// followLog waits for a build event and folds it. Every node does so, which makes a takeover independent of history.
+func (o *Orchestrator) followLog(ctx context.Context) error {
+	if err := o.fold.awaitEvent(ctx); err != nil {
+		return err
+	}
+	if isLeader, changed := o.config.Leadership(); !isLeader {
+		select {
+		case <-time.After(followerFoldDelay):
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) error {
+	isLeader, leadershipChanged := o.config.Leadership()
+	if !isLeader {
+		select {
+		case <-leadershipChanged:
+		case <-ctx.Done():
+		}
+		return nil
+	}
+	var planner *scheduler.Scheduler
+	if err := o.fold.withState(ctx, func(state *model.State) { planner = scheduler.New(o.newSchedulerConfig(), state) }); err != nil {
+		return err
+	}
+	defer o.fold.withLock(planner.Close)
+	ticker := time.NewTicker(planner.PollInterval())
+	defer ticker.Stop()
+	for ; isLeader; isLeader, leadershipChanged = o.config.Leadership() {
+		stateChanged, err := o.runRound(ctx, planner)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if stateChanged == nil {
+			continue
+		}
+		select {
+		case <-stateChanged:
+		case <-ticker.C:
+		case <-leadershipChanged:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// runRound plans and appends one round. If there was nothing to do, it returns a channel that the next event closes.
+func (o *Orchestrator) runRound(ctx context.Context, planner *scheduler.Scheduler) (stateChanged <-chan struct{}, err error) {
+	var decisions []*scheduler.Decision
+	err = o.fold.withState(ctx, func(*model.State) {
+		if decisions = planner.Plan(o.newEnvironment(ctx)); len(decisions) == 0 && !planner.HasBacklog() {
+			stateChanged = o.fold.applied.Changed()
+		}
+	})
+	results, errs := make([][]api.AppendResult, len(decisions)), make([]error, len(decisions))
+	var group sync.WaitGroup
+	for index, decision := range decisions {
+		group.Go(func() { results[index], errs[index] = o.config.Store.Append(ctx, decision.Appends()...) })
+	}
+	group.Wait()
+	o.fold.withLock(func() {
+		for index, decision := range decisions {
+			planner.Complete(decision, results[index], errs[index], time.Since(processStart))
+		}
+	})
+	return stateChanged, err
+}
+
+// processStart is the origin of the scheduler's monotonic time.
+var processStart = time.Now()
+
+func (o *Orchestrator) newEnvironment(ctx context.Context) scheduler.Environment {
+	return scheduler.Environment{
+		RealmTime: o.config.Now(),
+		Monotonic: time.Since(processStart),
+		Reader: func(request api.ReadStreamRequest) (api.StreamPage, error) {
+			ctx, cancel := context.WithTimeout(ctx, schedulerReadTimeout)
+			defer cancel()
+			return o.config.Store.ReadStream(ctx, request)
+		},
+		ReadTopology: func() (model.Topology, error) { return o.readTopology(ctx) },
+	}
+}
+
+func (o *Orchestrator) readTopology(ctx context.Context) (model.Topology, error) {
+	status, err := o.config.Store.Status(ctx)
+	return model.NewTopology(status), err
+}

@@ -1,0 +1,104 @@
+package orchestrator
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+func describePartition(q *query, realm, path string) (api.Partition, string, error) {
+	name := realm + "/" + path
+	head, err := q.reader.ReadPartition(name)
+	return api.Partition{
+		Partition: name, State: head.State, Job: head.Job, RunID: head.RunID,
+		Output: head.Output, Message: head.Message, UpdatedAt: head.Time, Inputs: head.Inputs,
+	}, "", err
+}
+
+// GetPartition implements api.Builds. A partition without a run exists if a job matches it.
+func (o *Orchestrator) GetPartition(ctx context.Context, request api.PartitionRequest) (api.Partition, error) {
+	if err := partition.Validate(request.Partition); err != nil {
+		return api.Partition{}, err
+	}
+	q, realm := o.newQuery(ctx), partition.Realm(request.Partition)
+	result, err := getItem(q, describePartition, api.GetRequest{ID: request.Partition})
+	if err == nil && result.RunID == "" {
+		result.Job, err = q.findJobName(request.Partition)
+	}
+	for _, consumerRealm := range slices.Compact([]string{realm, o.config.Realm}) {
+		if err == nil && result.State == api.PartitionBuilt {
+			result.Consumers, err = q.appendConsumers(result.Consumers, consumerRealm, result.RunID, api.MaxBuildListLimit)
+		}
+	}
+	return result, err
+}
+
+func (q *query) findJobName(name string) (string, error) {
+	var job *model.Job
+	if err := q.withState(partition.Realm(name), func(state *model.State) { job, _ = state.ActiveJobs().FindJob(name) }); err != nil {
+		return "", err
+	}
+	if job == nil {
+		return "", api.Errorf(api.CodeNotFound, "%s", model.DescribeMissingJob(name))
+	}
+	return job.Info.Name, nil
+}
+
+// appendConsumers appends the current instances of realm that were built from the run runID, up to a total of maxCount.
+func (q *query) appendConsumers(consumers []api.Instance, realm, runID string, maxCount int) ([]api.Instance, error) {
+	err := q.reader.VisitConsumers(realm, runID, 0, func(consumer api.Instance, _ api.Version) (bool, error) {
+		head, err := q.reader.ReadPartition(consumer.Partition)
+		if head.IsInstance(consumer.RunID) && len(consumers) < maxCount {
+			consumers = append(consumers, consumer)
+		}
+		return len(consumers) < maxCount, err
+	})
+	return consumers, err
+}
+
+// GetOutput implements api.Builds.
+func (o *Orchestrator) GetOutput(ctx context.Context, request api.PartitionRequest) (api.OutputContent, error) {
+	if err := partition.Validate(request.Partition); err != nil {
+		return api.OutputContent{}, err
+	}
+	q := o.newQuery(ctx)
+	head, err := q.reader.ReadPartition(request.Partition)
+	if err == nil && head.State != api.PartitionBuilt {
+		err = api.Errorf(api.CodeNotFound, "partition %q has no current output, because it is %s", request.Partition, head.State)
+	}
+	content := api.OutputContent{Instance: api.Instance{Partition: request.Partition, RunID: head.RunID}}
+	if err != nil || head.Output == nil {
+		return content, err
+	}
+	var data bytes.Buffer
+	if content.Output = *head.Output; content.URI == "" {
+		err = q.reader.CopyOutput(&data, content.Instance, content.Output)
+	}
+	content.Data = data.Bytes()
+	return content, err
+}
+
+// ListPartitions implements api.Builds.
+func (o *Orchestrator) ListPartitions(ctx context.Context, request api.BuildListRequest) (list api.PartitionList, err error) {
+	q := o.newQuery(ctx)
+	prefixRealm, pathPrefix, hasRealm := strings.Cut(request.PartitionPrefix, "/")
+	if hasRealm && (request.Realm == "" || request.Realm == api.AllRealms) {
+		request.Realm = prefixRealm
+	}
+	list.Partitions, list.Next, err = listing[api.Partition]{
+		kind: model.KindPartition, hasJob: true, hasPartition: true, describe: describePartition,
+		states: formatStates(api.PartitionMissing, api.PartitionBuilding, api.PartitionBuilt, api.PartitionFailed, api.PartitionTainted),
+		scan: func(realm, after string) entryScan {
+			return q.scanStreams(model.KindPartition, realm, pathPrefix, after)
+		},
+		readFields: func(item api.Partition) listFields {
+			return listFields{state: string(item.State), job: item.Job, partition: item.Partition}
+		},
+	}.readPage(q, request)
+	return list, err
+}

@@ -1,0 +1,205 @@
+package orchestrator
+
+import (
+	"context"
+	"strings"
+
+	"github.com/google/uuid"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+// query serves one request. Its first read of each realm is linearizable, so
+// the stale reads that follow on the same node are at least as current.
+type query struct {
+	*Orchestrator
+	ctx    context.Context
+	reader model.Reader
+	// confirmedRealms have had their first read.
+	confirmedRealms map[string]bool
+	remoteStates    map[string]*model.State
+}
+
+func (o *Orchestrator) newQuery(ctx context.Context) *query {
+	q := &query{Orchestrator: o, ctx: ctx, confirmedRealms: make(map[string]bool), remoteStates: make(map[string]*model.State)}
+	q.reader = func(request api.ReadStreamRequest) (api.StreamPage, error) {
+		realm, _ := api.SplitStream(request.Stream)
+		request.Stale, q.confirmedRealms[realm] = q.confirmedRealms[realm], true
+		return o.config.Store.ReadStream(ctx, request)
+	}
+	return q
+}
+
+// withState calls use with the state of realm. For another realm it has only
+// jobs and workers, folded on demand from the mirror.
+func (q *query) withState(realm string, use func(*model.State)) error {
+	if !q.confirmedRealms[realm] {
+		if _, err := q.reader.Exists(model.EpochStream(realm)); err != nil {
+			return err
+		}
+	}
+	if realm == q.config.Realm {
+		return q.fold.withState(q.ctx, use)
+	}
+	if q.remoteStates[realm] == nil {
+		state := model.NewState(realm)
+		for _, kind := range []model.Kind{model.KindJob, model.KindWorker} {
+			if err := q.foldStreams(state, kind); err != nil {
+				return err
+			}
+		}
+		q.remoteStates[realm] = state
+	}
+	use(q.remoteStates[realm])
+	return nil
+}
+
+func (q *query) foldStreams(state *model.State, kind model.Kind) error {
+	for entry, err := range q.scanStreams(kind, state.Realm, "", "") {
+		if err == nil {
+			err = q.reader.VisitEvents(kind.Stream(state.Realm, entry.name), 0, func(event api.Event) (bool, error) {
+				// The owner reports its own malformed events.
+				_ = state.Apply(event)
+				return true, nil
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// splitReference returns the parts of ID or REALM/ID.
+func (o *Orchestrator) splitReference(reference string) (realm, id string) {
+	if realm, id, isQualified := strings.Cut(reference, "/"); isQualified {
+		return realm, id
+	}
+	return o.config.Realm, reference
+}
+
+// readEnds returns the first and the last event of a want, run, taint or backfill.
+func (q *query) readEnds(kind model.Kind, realm, id string) (first, last api.Event, err error) {
+	stream := kind.Stream(realm, id)
+	last, found, err := q.reader.ReadEvent(stream, api.StreamEnd)
+	if err == nil && !found {
+		err = api.Errorf(api.CodeNotFound, "realm %q has no %s %.200q", realm, kind, id)
+	}
+	if err != nil || last.Version == 0 {
+		return last, last, err
+	}
+	first, _, err = q.reader.ReadEvent(stream, 0)
+	return first, last, err
+}
+
+// describeMalformed converts the error of decoding a first event. What the fold skipped does not exist.
+func describeMalformed(first api.Event, err error) error {
+	return api.Errorf(api.CodeNotFound, "stream %q starts with a malformed event: %v", first.Stream, err)
+}
+
+// isAbsent reports whether err says that a stream is not in this realm's log or mirrors.
+func isAbsent(err error) bool {
+	return api.CodeOf(err) == api.CodeNotFound || api.CodeOf(err) == api.CodeUnknownRealm
+}
+
+// describer reads a want, run, taint or backfill. Unless it has ended,
+// openStream is the stream whose seal ends it.
+type describer[T any] func(q *query, realm, id string) (item T, openStream string, err error)
+
+func getItem[T any](q *query, describe describer[T], request api.GetRequest) (T, error) {
+	realm, id := q.splitReference(request.ID)
+	item, openStream, err := describe(q, realm, id)
+	if err != nil || !request.Wait || openStream == "" {
+		return item, err
+	}
+	// A transient error is returned, so that the client continues on another node.
+	for page := (api.StreamPage{LastVersion: api.NoStream}); !page.Sealed; {
+		if page, err = q.config.Store.ReadStream(q.ctx, api.ReadStreamRequest{Stream: openStream, From: page.LastVersion + 1, Limit: 1, Wait: true}); err != nil {
+			return item, err
+		}
+	}
+	item, _, err = describe(q.newQuery(q.ctx), realm, id)
+	return item, err
+}
+
+// resolveID validates the ID of a new want, taint or backfill, or generates one.
+func resolveID(id string) (string, error) {
+	if id == "" {
+		return uuid.NewString(), nil
+	}
+	if strings.Contains(id, "/") || strings.HasPrefix(id, model.GeneratedIDPrefix) || id == "." || id == ".." {
+		return "", api.Errorf(api.CodeInvalidArgument, `id %.100q must not contain "/", start with %q, or be "." or ".."`, id, model.GeneratedIDPrefix)
+	}
+	return id, api.ValidateText("id", id, api.MaxBuildIDBytes)
+}
+
+func validateReason(reason string) error {
+	if len(reason) > model.MaxMessageBytes {
+		return api.Errorf(api.CodeInvalidArgument, "reason has %d bytes; the limit is %d", len(reason), model.MaxMessageBytes)
+	}
+	return nil
+}
+
+// createItem appends the first event of a want, taint or backfill. The event
+// IDs derive from id, so the store recognizes a repeated request.
+func (q *query) createItem(kind model.Kind, id string, build func(*model.Batch)) error {
+	batch := model.NewBatch(q.config.Realm, string(kind)+":"+id)
+	build(batch)
+	err := q.appendBatch(batch)
+	if api.CodeOf(err) == api.CodeEventIDConflict || model.IsConflict(err) {
+		return api.Errorf(api.CodeEventIDConflict, "%s %q exists with other parameters; use another id", kind, id)
+	}
+	return err
+}
+
+// cancelItem appends a cancel, and ignores that the item has ended meanwhile.
+func (q *query) cancelItem(build func(*model.Batch)) error {
+	batch := model.NewBatch(q.config.Realm, model.GenerateNonce())
+	build(batch)
+	if err := q.appendBatch(batch); api.CodeOf(err) != api.CodeStreamSealed {
+		return err
+	}
+	return nil
+}
+
+// appendBatch counts as the first read of the local realm, because this node has applied the append.
+func (q *query) appendBatch(batch *model.Batch) error {
+	_, err := q.config.Store.Append(q.ctx, batch.Appends()...)
+	q.confirmedRealms[q.config.Realm] = err == nil
+	return err
+}
+
+// readBack returns an item that has just been written. A failure to read it must not look like a refusal of the write.
+func readBack[T any](q *query, describe describer[T], id string) (T, error) {
+	item, _, err := describe(q, q.config.Realm, id)
+	return item, describeReadBackError(id, err)
+}
+
+func describeReadBackError(id string, err error) error {
+	if err != nil {
+		return api.Errorf(api.CodeOutcomeUnknown, "the request for %q is stored, but its state could not be read: %v", id, err)
+	}
+	return nil
+}
+
+// resolveCancel validates request and returns the ID that it names.
+func (o *Orchestrator) resolveCancel(kind model.Kind, request api.CancelRequest) (id string, err error) {
+	realm, id := o.splitReference(request.ID)
+	if realm != o.config.Realm {
+		return "", api.Errorf(api.CodeFailedPrecondition, "%s %.200q belongs to realm %.100q; cancel it through a node of that realm", kind, id, realm)
+	}
+	return id, validateReason(request.Reason)
+}
+
+// checkDelivery refuses a request for a realm that would never read it.
+func (q *query) checkDelivery(owner string) error {
+	if owner == q.config.Realm {
+		return nil
+	}
+	topology, err := q.readTopology(q.ctx)
+	if err != nil {
+		return err
+	}
+	return topology.CheckDelivery(q.reader, q.config.Realm, owner)
+}

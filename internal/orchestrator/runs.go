@@ -1,0 +1,141 @@
+package orchestrator
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+// logPollInterval is how often a waiting GetRunLogs reads the log and the run.
+const logPollInterval = 200 * time.Millisecond
+
+// qualifyRunID returns REALM/ID for a run ID, which names its realm.
+func qualifyRunID(reference string) string {
+	if strings.Contains(reference, "/") || !strings.Contains(reference, ".") {
+		return reference
+	}
+	return model.RunRealm(reference) + "/" + reference
+}
+
+func (q *query) readRun(realm, id string) (scheduled model.RunScheduled, first, last api.Event, err error) {
+	if first, last, err = q.readEnds(model.KindRun, realm, id); err != nil {
+		return scheduled, first, last, err
+	}
+	if _, scheduled, err = model.DecodeFirst[model.RunScheduled](first, model.TypeRunScheduled); err != nil {
+		err = describeMalformed(first, err)
+	}
+	return scheduled, first, last, err
+}
+
+func describeRun(q *query, realm, id string) (run api.Run, openStream string, err error) {
+	scheduled, first, last, err := q.readRun(realm, id)
+	if err != nil {
+		return run, "", err
+	}
+	run = api.Run{
+		ID: id, Realm: realm, Partition: scheduled.Partition, State: api.RunScheduled, WantIDs: scheduled.WantIDs,
+		Job: scheduled.Job.Name, JobRealm: scheduled.Job.Realm, JobVersion: scheduled.Job.Version, Command: scheduled.Job.Command,
+		Worker: scheduled.Worker, Attempt: scheduled.Attempt, Inputs: scheduled.ListInputInstances(), ScheduledAt: first.Time,
+	}
+	lastLiveVersion := last.Version
+	if last.Seal {
+		lastLiveVersion--
+	}
+	for _, version := range []api.Version{1, lastLiveVersion} {
+		switch event, _, err := q.reader.ReadEvent(first.Stream, version); {
+		case err != nil:
+			return run, "", err
+		case event.Type == model.TypeRunStarted:
+			run.State, run.StartedAt = api.RunRunning, event.Time
+		case event.Type == model.TypeRunHeartbeat:
+			run.LastHeartbeatAt = event.Time
+		}
+	}
+	if !last.Seal {
+		return run, first.Stream, nil
+	}
+	outcome, _ := model.DecodeRunOutcome(last)
+	run.State, run.Reason, run.Message, run.Output, run.EndedAt = outcome.State, outcome.Reason, outcome.Message, outcome.Output, last.Time
+	return run, "", nil
+}
+
+// GetRun implements api.Builds.
+func (o *Orchestrator) GetRun(ctx context.Context, request api.GetRequest) (api.Run, error) {
+	request.ID = qualifyRunID(request.ID)
+	return getItem(o.newQuery(ctx), describeRun, request)
+}
+
+// GetRunLogs implements api.Builds.
+func (o *Orchestrator) GetRunLogs(ctx context.Context, request api.RunLogsRequest) (api.RunLogs, error) {
+	realm, id := o.splitReference(qualifyRunID(request.ID))
+	for {
+		logs, err := o.newQuery(ctx).readLogs(realm, id, request.From)
+		if err != nil || !request.Wait || logs.End || logs.Next > request.From {
+			return logs, err
+		}
+		if err := notify.Sleep(ctx, logPollInterval); err != nil {
+			return logs, api.AsError(err, api.CodeUnavailable)
+		}
+	}
+}
+
+func (q *query) readLogs(realm, id string, from api.Version) (api.RunLogs, error) {
+	_, last, err := q.readEnds(model.KindRun, realm, id)
+	if err != nil {
+		return api.RunLogs{}, err
+	}
+	logs := api.RunLogs{Data: []byte{}, Next: from, End: last.Seal}
+	err = q.reader.VisitEvents(model.KindLog.Stream(realm, id), from, func(event api.Event) (bool, error) {
+		if len(logs.Data) > api.MaxRunLogBytes {
+			logs.End = false
+			return false, nil
+		}
+		logs.Data, logs.Next = append(logs.Data, event.Data...), event.Version+1
+		return true, nil
+	})
+	return logs, err
+}
+
+// CancelRun implements api.Builds.
+func (o *Orchestrator) CancelRun(ctx context.Context, request api.CancelRequest) (api.Run, error) {
+	request.ID = qualifyRunID(request.ID)
+	id, err := o.resolveCancel(model.KindRun, request)
+	if err != nil {
+		return api.Run{}, err
+	}
+	q := o.newQuery(ctx)
+	scheduled, _, _, err := q.readRun(o.config.Realm, id)
+	if err == nil {
+		err = q.cancelItem(func(batch *model.Batch) {
+			batch.RevokeRun(id, &scheduled, api.StreamExists,
+				model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonRequested, Message: cmp.Or(request.Reason, canceledByRequest)})
+		})
+	}
+	if err != nil {
+		return api.Run{}, err
+	}
+	return readBack(q, describeRun, id)
+}
+
+// ListRuns implements api.Builds.
+func (o *Orchestrator) ListRuns(ctx context.Context, request api.BuildListRequest) (list api.RunList, err error) {
+	q := o.newQuery(ctx)
+	var listOpen func(*model.State) []model.Header
+	if request.State == api.StateActive || !api.RunState(request.State).IsTerminal() {
+		listOpen = func(state *model.State) []model.Header { return listHeaders(state.Runs) }
+	}
+	list.Runs, list.Next, err = listing[api.Run]{
+		kind: model.KindRun, hasJob: true, hasPartition: true, describe: describeRun,
+		states: formatStates(api.StateActive, api.RunScheduled, api.RunRunning, api.RunSucceeded, api.RunFailed, api.RunCanceled),
+		scan:   q.scanByCreation(model.KindRun, model.TypeRunScheduled, listOpen),
+		readFields: func(run api.Run) listFields {
+			return listFields{state: string(run.State), isActive: !run.State.IsTerminal(), job: run.Job, partition: run.Partition}
+		},
+	}.readPage(q, request)
+	return list, err
+}

@@ -1,0 +1,129 @@
+package orchestrator
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// CreateTaint implements api.Builds.
+func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintRequest) (api.Taint, error) {
+	created := model.TaintCreated{Partition: request.Partition, Reason: request.Reason, NoRebuild: request.NoRebuild}
+	roots, rangeErr := created.ParseRoots()
+	id, err := resolveID(request.ID)
+	q, owner := o.newQuery(ctx), partition.Realm(request.Partition)
+	if err = cmp.Or(err, rangeErr, validateReason(request.Reason)); err == nil {
+		err = q.checkDelivery(owner)
+	}
+	if err != nil {
+		return api.Taint{}, err
+	}
+	if request.DryRun {
+		preview := api.Taint{ID: request.ID, Realm: o.config.Realm, Partition: request.Partition, Reason: request.Reason, State: api.TaintPreview}
+		preview.Partitions, err = q.previewCascade(owner, roots)
+		return preview, err
+	}
+	if err := q.createItem(model.KindTaint, id, func(batch *model.Batch) { batch.CreateTaint(id, created) }); err != nil {
+		return api.Taint{}, err
+	}
+	taint, err := q.getTaint(api.GetRequest{ID: id, Wait: owner == o.config.Realm})
+	return taint, describeReadBackError(id, err)
+}
+
+// previewCascade returns the built partitions among roots and those of realm that were built from them.
+func (q *query) previewCascade(realm string, roots partition.Range) (names []string, err error) {
+	var frontier []api.Instance
+	for index := range roots.Len() {
+		head, err := q.reader.ReadPartition(roots.At(index))
+		if err != nil {
+			return nil, err
+		}
+		if head.State == api.PartitionBuilt {
+			frontier = append(frontier, api.Instance{Partition: roots.At(index), RunID: head.RunID})
+		}
+	}
+	names = []string{}
+	visited := make(map[api.Instance]bool)
+	for ; err == nil && len(frontier) > 0 && len(names) < api.MaxListedTaintPartitions; frontier = frontier[1:] {
+		if instance := frontier[0]; !visited[instance] {
+			visited[instance], names = true, append(names, instance.Partition)
+			frontier, err = q.appendConsumers(frontier, realm, instance.RunID, len(frontier)+api.MaxListedTaintPartitions)
+		}
+	}
+	return names, err
+}
+
+// locateAtOwner returns the stream in which the realm of partitions records the progress of a taint or backfill.
+func locateAtOwner(kind model.Kind, realm, id, partitions string) string {
+	if owner := partition.Realm(partitions); owner != "" && owner != realm {
+		return kind.Stream(owner, model.ImportedID(realm, id))
+	}
+	return kind.Stream(realm, id)
+}
+
+// readOwnerEnd returns the last event of stream, whose realm need not be mirrored.
+func (q *query) readOwnerEnd(stream string) (last api.Event, found bool, err error) {
+	if last, found, err = q.reader.ReadEvent(stream, api.StreamEnd); isAbsent(err) {
+		err = nil
+	}
+	return last, found, err
+}
+
+func describeTaint(q *query, realm, id string) (taint api.Taint, openStream string, err error) {
+	first, _, err := q.readEnds(model.KindTaint, realm, id)
+	if err != nil {
+		return taint, "", err
+	}
+	_, created, err := model.DecodeFirst[model.TaintCreated](first, model.TypeTaintCreated)
+	if _, rangeErr := created.ParseRoots(); err != nil || rangeErr != nil {
+		return taint, "", describeMalformed(first, cmp.Or(err, rangeErr))
+	}
+	openStream = locateAtOwner(model.KindTaint, realm, id, created.Partition)
+	last, isDelivered, err := q.readOwnerEnd(openStream)
+	taint = api.Taint{
+		ID: id, Realm: realm, Partition: created.Partition, Reason: created.Reason,
+		State: api.TaintPending, PendingDelivery: !isDelivered, Partitions: []string{}, CreatedAt: first.Time,
+	}
+	if last.Seal {
+		taint.State, openStream = api.TaintApplied, ""
+	}
+	return taint, openStream, err
+}
+
+func (q *query) getTaint(request api.GetRequest) (api.Taint, error) {
+	taint, err := getItem(q, describeTaint, request)
+	if err != nil || taint.PendingDelivery {
+		return taint, err
+	}
+	err = q.reader.VisitEvents(locateAtOwner(model.KindTaint, taint.Realm, taint.ID, taint.Partition), 1, func(event api.Event) (bool, error) {
+		if step, err := model.Decode[model.TaintAdvanced](event); err == nil && event.Type == model.TypeTaintAdvanced {
+			for _, instance := range step.Instances[:min(len(step.Instances), api.MaxListedTaintPartitions-len(taint.Partitions))] {
+				taint.Partitions = append(taint.Partitions, instance.Partition)
+			}
+		}
+		return len(taint.Partitions) < api.MaxListedTaintPartitions, nil
+	})
+	return taint, err
+}
+
+// GetTaint implements api.Builds.
+func (o *Orchestrator) GetTaint(ctx context.Context, request api.GetRequest) (api.Taint, error) {
+	return o.newQuery(ctx).getTaint(request)
+}
+
+// ListTaints implements api.Builds.
+func (o *Orchestrator) ListTaints(ctx context.Context, request api.BuildListRequest) (list api.TaintList, err error) {
+	q := o.newQuery(ctx)
+	list.Taints, list.Next, err = listing[api.Taint]{
+		kind: model.KindTaint, hasPartition: true, describe: describeTaint,
+		states: formatStates(api.TaintPending, api.TaintApplied),
+		scan:   q.scanByCreation(model.KindTaint, model.TypeTaintCreated, nil),
+		readFields: func(taint api.Taint) listFields {
+			return listFields{state: string(taint.State), partition: taint.Partition}
+		},
+	}.readPage(q, request)
+	return list, err
+}

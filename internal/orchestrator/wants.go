@@ -1,0 +1,166 @@
+package orchestrator
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// A script that applies a job in a trusted realm and then wants its partition
+// here races with the import. So a refusal is delayed by this many checks.
+const (
+	jobImportCheckCount    = 10
+	jobImportCheckInterval = 150 * time.Millisecond
+)
+
+const canceledByRequest = "canceled by request"
+
+// CreateWant implements api.Builds.
+func (o *Orchestrator) CreateWant(ctx context.Context, request api.CreateWantRequest) (api.Want, error) {
+	id, err := resolveID(request.ID)
+	if request.TTL < 0 {
+		err = api.Errorf(api.CodeInvalidArgument, "ttl %s is negative", request.TTL)
+	}
+	q := o.newQuery(ctx)
+	if err = cmp.Or(err, partition.Validate(request.Partition), jobspec.ValidatePriority(request.Priority)); err == nil {
+		err = q.checkBuildable(request.Partition, model.KindWant.Stream(o.config.Realm, id))
+	}
+	if err == nil {
+		err = q.createItem(model.KindWant, id, func(batch *model.Batch) {
+			batch.CreateWant(id, model.WantCreated{Partition: request.Partition, Source: model.SourceUser, Priority: request.Priority, TTL: request.TTL})
+		})
+	}
+	if err != nil {
+		return api.Want{}, err
+	}
+	return readBack(q, describeWant, id)
+}
+
+// checkBuildable refuses a local partition that no job matches, unless it is
+// built or requestStream shows that the request was accepted before. Whether
+// another realm has a job is for that realm to answer.
+func (q *query) checkBuildable(name, requestStream string) error {
+	if owner := partition.Realm(name); owner != q.config.Realm {
+		return q.checkDelivery(owner)
+	}
+	var job *model.Job
+	findJob := func(state *model.State) { job, _ = state.ActiveJobs().FindJob(name) }
+	// A match in a stale state is enough, because the scheduler decides again.
+	if err := q.fold.withState(q.ctx, findJob); err != nil || job != nil {
+		return err
+	}
+	isRepeated, err := q.reader.Exists(requestStream)
+	if err != nil || isRepeated {
+		return err
+	}
+	if head, err := q.reader.ReadPartition(name); err != nil || head.State == api.PartitionBuilt {
+		return err
+	}
+	for count := 0; ; count++ {
+		if err := q.fold.withState(q.ctx, findJob); err != nil || job != nil {
+			return err
+		}
+		if len(q.config.TrustedRealms) == 0 || count == jobImportCheckCount || notify.Sleep(q.ctx, jobImportCheckInterval) != nil {
+			return api.Errorf(api.CodeInvalidArgument, "%s", model.DescribeMissingJob(name))
+		}
+	}
+}
+
+func describeWant(q *query, realm, id string) (api.Want, string, error) {
+	first, last, err := q.readEnds(model.KindWant, realm, id)
+	if err != nil {
+		return api.Want{}, "", err
+	}
+	created, err := model.DecodeWant(first)
+	if err != nil {
+		return api.Want{}, "", describeMalformed(first, err)
+	}
+	want := api.Want{
+		ID: id, Realm: realm, Partition: created.Partition, State: api.WantPending, Source: created.Source,
+		Priority: created.Priority, CreatedAt: created.CreatedAt, ExpiresAt: created.ExpiresAt,
+	}
+	switch {
+	case last.Seal:
+		outcome, _ := model.DecodeWantOutcome(last)
+		want.State, want.RunID, want.Message, want.EndedAt = outcome.State, outcome.RunID, outcome.Message, last.Time
+		return want, "", nil
+	case partition.Realm(want.Partition) != realm:
+		want.CancelRequested = last.Type == model.TypeWantCancelRequested
+		err = q.addOwnerProgress(&want)
+	default:
+		err = q.addProgress(&want, created.Position)
+	}
+	return want, first.Stream, err
+}
+
+// addOwnerProgress copies the state of the want that the partition's realm has imported.
+func (q *query) addOwnerProgress(want *api.Want) error {
+	imported, _, err := describeWant(q, partition.Realm(want.Partition), model.ImportedID(want.Realm, want.ID))
+	if isAbsent(err) {
+		want.PendingDelivery = true
+		return nil
+	}
+	want.State, want.RunID, want.Message, want.EndedAt = imported.State, imported.RunID, imported.Message, imported.EndedAt
+	want.PendingDelivery = want.CancelRequested && !want.State.IsTerminal()
+	return err
+}
+
+// addProgress derives the state of an open want, which was created at position, from its partition.
+func (q *query) addProgress(want *api.Want, position api.Position) error {
+	diagnosis, err := q.diagnosePartition(want.Partition)
+	switch head := diagnosis.Head; {
+	case head.State == api.PartitionBuilding || head.State == api.PartitionBuilt && head.Position > position:
+		want.State, want.RunID = api.WantRunning, head.RunID
+	case len(diagnosis.Missing) > 0:
+		want.State = api.WantWaiting
+	}
+	return err
+}
+
+// GetWant implements api.Builds.
+func (o *Orchestrator) GetWant(ctx context.Context, request api.GetRequest) (api.Want, error) {
+	return getItem(o.newQuery(ctx), describeWant, request)
+}
+
+// CancelWant implements api.Builds.
+func (o *Orchestrator) CancelWant(ctx context.Context, request api.CancelRequest) (api.Want, error) {
+	id, err := o.resolveCancel(model.KindWant, request)
+	if err != nil {
+		return api.Want{}, err
+	}
+	q := o.newQuery(ctx)
+	want, _, err := describeWant(q, o.config.Realm, id)
+	if err != nil || want.State.IsTerminal() || want.CancelRequested {
+		return want, err
+	}
+	if err := q.cancelItem(func(batch *model.Batch) {
+		batch.CancelWant(id, want.Partition, model.WantOutcome{Message: cmp.Or(request.Reason, canceledByRequest)})
+	}); err != nil {
+		return api.Want{}, err
+	}
+	return readBack(q, describeWant, id)
+}
+
+// ListWants implements api.Builds.
+func (o *Orchestrator) ListWants(ctx context.Context, request api.BuildListRequest) (list api.WantList, err error) {
+	q := o.newQuery(ctx)
+	var listOpen func(*model.State) []model.Header
+	if request.State != "" && !api.WantState(request.State).IsTerminal() {
+		listOpen = func(state *model.State) []model.Header { return listHeaders(state.Wants) }
+	}
+	list.Wants, list.Next, err = listing[api.Want]{
+		kind: model.KindWant, hasPartition: true, describe: describeWant,
+		states: formatStates(api.StateActive, api.WantPending, api.WantWaiting, api.WantRunning, api.WantSatisfied, api.WantFailed, api.WantCanceled, api.WantExpired),
+		scan:   q.scanByCreation(model.KindWant, model.TypeWantCreated, listOpen),
+		readFields: func(want api.Want) listFields {
+			return listFields{state: string(want.State), isActive: !want.State.IsTerminal(), partition: want.Partition}
+		},
+	}.readPage(q, request)
+	return list, err
+}
