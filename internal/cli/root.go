@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 	})
 	addClientFlags(root)
 	root.AddCommand(
+		newServeCommand(),
 		newDevCommand(),
 		newBenchCommand(),
 		newInitCommand(),

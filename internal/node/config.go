@@ -2,9 +2,18 @@
 package node
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/shipping"
+	"github.com/kolvana/realmlog/internal/yamlfile"
 )
 
 // Config is the content of a node's YAML configuration file.
@@ -35,26 +44,10 @@ type Listen struct {
 }
 
 // Uplink is a realm to dial.
-type Uplink struct {
-	Realm string `yaml:"realm"`
-	// Addresses are the link addresses of the nodes of Realm.
-	Addresses []string `yaml:"addresses"`
-	// Mirrors are further realms to mirror through Realm.
-	Mirrors []string `yaml:"mirrors,omitempty"`
-	// UploadMbitPerSecond and DownloadMbitPerSecond cap log transfer; 0 is no cap.
-	UploadMbitPerSecond   float64 `yaml:"upload_mbit_s,omitempty"`
-	DownloadMbitPerSecond float64 `yaml:"download_mbit_s,omitempty"`
-}
+type Uplink = shipping.Uplink
 
-// Relay grants connected realms access to third realms. Every value is a path.Match pattern of realm names.
-type Relay struct {
-	// Realms are the connected realms that the rule applies to.
-	Realms []string `yaml:"realms"`
-	// Read are the origins that they may mirror from this realm.
-	Read []string `yaml:"read,omitempty"`
-	// Append are the owners to which this realm forwards their appends.
-	Append []string `yaml:"append,omitempty"`
-}
+// Relay grants connected realms access to third realms.
+type Relay = shipping.Relay
 
 // Builds configures the embedded scheduler. A zero duration selects the default.
 type Builds struct {
@@ -62,4 +55,68 @@ type Builds struct {
 	LeaseTimeout      time.Duration `yaml:"lease_timeout,omitempty"`
 	// TrustedRealms are the other realms whose job definitions this realm runs.
 	TrustedRealms []string `yaml:"trusted_realms,omitempty"`
+}
+
+// LoadConfig reads and validates the file at path. Paths in it are relative to its directory.
+func LoadConfig(path string) (config Config, err error) {
+	if err := yamlfile.Read(path, &config); err != nil {
+		return Config{}, err
+	}
+	if err := config.validate(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if !filepath.IsAbs(config.DataDirectory) {
+		config.DataDirectory = filepath.Join(filepath.Dir(path), config.DataDirectory)
+	}
+	return config, nil
+}
+
+// LocalMember returns this node's entry in Members, or the zero Member.
+func (c Config) LocalMember() api.Member {
+	if index := slices.IndexFunc(c.Members, func(member api.Member) bool { return member.Name == c.Node }); index >= 0 {
+		return c.Members[index]
+	}
+	return api.Member{}
+}
+
+// resolveListen returns Listen with its defaults.
+func (c Config) resolveListen() Listen {
+	member := c.LocalMember()
+	return Listen{
+		HTTP: cmp.Or(c.Listen.HTTP, member.HTTPAddress),
+		GRPC: cmp.Or(c.Listen.GRPC, member.GRPCAddress),
+		Peer: cmp.Or(c.Listen.Peer, member.PeerAddress),
+		Link: c.Listen.Link,
+	}
+}
+
+func (c Config) validate() error {
+	if err := api.ValidateRealm(c.Realm); err != nil {
+		return err
+	}
+	if c.DataDirectory == "" {
+		return errors.New("data_dir is required")
+	}
+	seen := map[string]bool{}
+	for _, member := range c.Members {
+		if err := certs.ValidateName(member.Name); err != nil {
+			return fmt.Errorf("members: %w", err)
+		}
+		addresses := []string{member.PeerAddress, member.GRPCAddress, member.HTTPAddress}
+		for _, address := range addresses {
+			if _, _, err := net.SplitHostPort(address); err != nil {
+				return fmt.Errorf("member %q needs peer_address, grpc_address and http_address as HOST:PORT, but has %q", member.Name, address)
+			}
+		}
+		for _, value := range append(addresses, member.Name) {
+			if seen[value] {
+				return fmt.Errorf("%q appears twice in members", value)
+			}
+			seen[value] = true
+		}
+	}
+	if c.LocalMember().Name == "" {
+		return fmt.Errorf("node %q is not in members", c.Node)
+	}
+	return nil
 }

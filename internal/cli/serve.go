@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kolvana/realmlog/internal/node"
+)
+
+func newServeCommand() *cobra.Command {
+	var configPath string
+	var logLevel slog.Level
+	options := node.Options{Release: readRelease()}
+	command := &cobra.Command{
+		Use:   "serve --config FILE",
+		Short: "Run one node",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := node.LoadConfig(configPath)
+			if err != nil {
+				return err
+			}
+			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
+			slog.SetDefault(slog.New(handler))
+			return node.Run(command.Context(), config, options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "", "the node's YAML configuration `file`")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.BoolVar(&options.Insecure, "insecure", false, "listen beyond loopback without TLS, so that anyone on the network can read, append and run jobs")
+	flags.BoolVar(&options.FaultInjection, "fault-injection", false, "accept disk and clock faults from `realmlog dev`")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	cobra.CheckErr(flags.MarkHidden("fault-injection"))
+	return command
+}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"fmt"
+	"net"
+)
+
+// listeners are a node's sockets. The field link is nil unless the node accepts uplinks.
+type listeners struct {
+	http, grpc, peer, link net.Listener
+}
+
+// openListeners binds addresses. Unless allowsRemote, each must be a loopback address.
+func openListeners(addresses Listen, allowsRemote bool) (opened listeners, err error) {
+	for _, port := range []struct {
+		name, address string
+		listener      *net.Listener
+	}{
+		{"http", addresses.HTTP, &opened.http},
+		{"grpc", addresses.GRPC, &opened.grpc},
+		{"peer", addresses.Peer, &opened.peer},
+		{"link", addresses.Link, &opened.link},
+	} {
+		if port.address == "" {
+			continue
+		}
+		if *port.listener, err = openListener(port.address, allowsRemote); err != nil {
+			opened.close()
+			return listeners{}, fmt.Errorf("%s address %s: %w", port.name, port.address, err)
+		}
+	}
+	return opened, nil
+}
+
+func openListener(address string, allowsRemote bool) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if !allowsRemote && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("refusing to listen beyond loopback without TLS; configure tls, or pass --insecure")
+	}
+	return net.Listen("tcp", resolved.String())
+}
+
+func (l listeners) close() {
+	for _, listener := range []net.Listener{l.http, l.grpc, l.peer, l.link} {
+		if listener != nil {
+			_ = listener.Close()
+		}
+	}
+}

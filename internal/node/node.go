@@ -1,0 +1,143 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator"
+	"github.com/kolvana/realmlog/internal/server/service"
+	"github.com/kolvana/realmlog/internal/shipping"
+	"github.com/kolvana/realmlog/internal/store"
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+const leadershipTransferTimeout = 3 * time.Second
+
+// Options are the settings of a node that come from the command line.
+type Options struct {
+	Release string
+	// Insecure allows listening beyond loopback without TLS.
+	Insecure bool
+	// FaultInjection adds HTTP routes that slow the disk, step the clock and take profiles.
+	FaultInjection bool
+}
+
+type node struct {
+	config      Config
+	options     Options
+	environment environment
+	listeners   listeners
+
+	peers, links *transport.Endpoint
+	store        *store.Store
+	shipper      *shipping.Shipper
+	service      *service.Service
+	maintenance  api.Maintenance
+	orchestrator *orchestrator.Orchestrator
+}
+
+// Run serves until ctx is done, and then transfers leadership before it stops.
+// It returns the error of the first component that fails.
+func Run(ctx context.Context, config Config, options Options) (err error) {
+	n := &node{config: config, options: options}
+	if n.listeners, err = openListeners(config.resolveListen(), options.Insecure); err != nil {
+		return err
+	}
+	defer n.listeners.close()
+	if err := n.openComponents(); err != nil {
+		return err
+	}
+	slog.Info("node started", "release", options.Release,
+		"http_address", n.listeners.http.Addr().String(), "grpc_address", n.listeners.grpc.Addr().String())
+	return n.runComponents(ctx)
+}
+
+func (n *node) openComponents() (err error) {
+	config := n.config
+	identity := transport.Identity{Realm: config.Realm, Node: config.Node}
+	n.peers = &transport.Endpoint{Local: identity}
+	n.links = &transport.Endpoint{Local: identity, AcceptsOtherRealms: true}
+	peers := routedNetwork{Network: n.peers, routes: config.PeerRoutes}
+	n.store, err = store.Open(store.Config{
+		FS: &n.environment.disk, Directory: config.DataDirectory, Now: n.environment.now,
+		Realm: config.Realm, Node: config.Node, Members: config.Members, Network: peers,
+	})
+	if err != nil {
+		return err
+	}
+	n.shipper, err = shipping.New(shipping.Config{
+		Realm: config.Realm, Node: config.Node, Store: n.store, Peers: peers, Links: n.links,
+		AcceptsLinks: n.listeners.link != nil, Uplinks: config.Uplinks, Relays: config.Relays,
+	})
+	if err != nil {
+		return errors.Join(err, n.store.Close())
+	}
+	n.service = service.New(service.Config{Store: n.store, Consensus: n.store.Consensus(), Shipper: n.shipper, Release: n.options.Release})
+	n.maintenance = service.NewMaintenance(n.store, n.shipper)
+	n.orchestrator = orchestrator.New(orchestrator.Config{
+		Store: n.service, Realm: config.Realm, Node: config.Node,
+		Leadership: n.readLeadership, Now: n.store.Consensus().Now,
+		HeartbeatInterval: config.Builds.HeartbeatInterval, LeaseTimeout: config.Builds.LeaseTimeout,
+		TrustedRealms: config.Builds.TrustedRealms,
+		FS:            &n.environment.disk, Directory: filepath.Join(config.DataDirectory, "builds"),
+	})
+	return nil
+}
+
+func (n *node) readLeadership() (isLeader bool, changed <-chan struct{}) {
+	changed = n.store.Consensus().Changed()
+	return n.store.Consensus().Status().State == api.StateLeader, changed
+}
+
+func (n *node) listComponents() []func(context.Context) error {
+	components := []func(context.Context) error{
+		n.store.Run, n.shipper.Run, n.orchestrator.Run, n.serveGRPC, n.serveHTTP,
+		func(ctx context.Context) error { return n.peers.Serve(ctx, n.listeners.peer) },
+	}
+	if n.listeners.link != nil {
+		components = append(components, func(ctx context.Context) error { return n.links.Serve(ctx, n.listeners.link) })
+	}
+	return components
+}
+
+func (n *node) runComponents(ctx context.Context) error {
+	running, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopComponents()
+	group, running := errgroup.WithContext(running)
+	for _, runComponent := range n.listComponents() {
+		group.Go(func() error {
+			if err := runComponent(running); running.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	select {
+	case <-running.Done():
+	case <-ctx.Done():
+		transfer, cancel := context.WithTimeout(running, leadershipTransferTimeout)
+		defer cancel()
+		if err := n.store.Consensus().TransferLeadership(transfer); err != nil {
+			slog.Warn("leadership was not transferred before shutdown", "error", err)
+		}
+		stopComponents()
+	}
+	return group.Wait()
+}
+
+// routedNetwork dials the address in routes for the nodes that it names.
+type routedNetwork struct {
+	transport.Network
+	routes map[string]string
+}
+
+func (r routedNetwork) Dial(ctx context.Context, address string, expected transport.Identity, channel transport.Channel) (*transport.Conn, error) {
+	return r.Network.Dial(ctx, cmp.Or(r.routes[expected.Node], address), expected, channel)
+}
