@@ -63,7 +63,7 @@ type CatchupOptions struct {
 
 func (s CatchupScenario) validate() error {
 	return errors.Join(
-		s.Workload.Validate(),
+		s.Validate(),
 		validateHistory(s.History),
 		checkRange("events", s.EventCount, 1, maxEventCount),
 		checkRange("sites", s.SiteCount, 1, fleet.MaxSiteCount),

@@ -56,6 +56,9 @@ func (o FailoverOptions) validate() error {
 	if len(o.Endpoints) > 0 && o.Fault != FaultNone {
 		return fmt.Errorf("--fault %s needs nodes that the benchmark starts; with --endpoint, pass --fault none and inject the faults yourself", o.Fault)
 	}
+	if o.Fault != FaultNone && o.Nodes < 3 {
+		return fmt.Errorf("--fault %s leaves --nodes %d without a majority", o.Fault, o.Nodes)
+	}
 	return errors.Join(
 		o.Target.validate(),
 		checkChoices("fault", []string{FaultKill, FaultPause, FaultStop, FaultDiskStall, FaultNone}, o.Fault),

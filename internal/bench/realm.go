@@ -42,7 +42,7 @@ type Target struct {
 
 func (t Target) validate() error {
 	return errors.Join(
-		t.Workload.Validate(),
+		t.Validate(),
 		validateHistory(t.History),
 		checkChoices("interface", []string{InterfaceGRPC, InterfaceHTTP}, t.Interface),
 		checkRange("clients", t.ClientCount, 1, 1000),

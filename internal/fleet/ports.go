@@ -27,6 +27,22 @@ type portReserver struct {
 
 func newPortReserver() *portReserver { return &portReserver{nextOffset: rand.IntN(portCount)} }
 
+// ReservePorts reserves count consecutive loopback ports for processes outside a fleet, until release is called.
+func ReservePorts(count int) (first int, release func(), err error) {
+	reserver := newPortReserver()
+	for runLength := 0; runLength < count; runLength++ {
+		port, err := reserver.reserveFreePort()
+		if err != nil {
+			reserver.releasePorts()
+			return 0, nil, err
+		}
+		if port != first+runLength {
+			first, runLength = port, 0
+		}
+	}
+	return first, reserver.releasePorts, nil
+}
+
 // reserveFreePort prefers consecutive ports, so that a new fleet rarely overlaps a stopped one.
 func (r *portReserver) reserveFreePort() (int, error) {
 	for range portCount {

@@ -88,6 +88,15 @@ func CreateFleetDirectory(t testing.TB) string {
 	return directory
 }
 
+// ReservePorts returns the first of count consecutive loopback ports that no other test or fleet gets until the test ends.
+func ReservePorts(t testing.TB, count int) int {
+	t.Helper()
+	first, release, err := fleet.ReservePorts(count)
+	require.NoError(t, err)
+	t.Cleanup(release)
+	return first
+}
+
 func runWithTimeout(t testing.TB, operation func(ctx context.Context) error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
