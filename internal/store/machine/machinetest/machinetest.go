@@ -2,6 +2,7 @@
 package machinetest
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -42,13 +43,15 @@ type Node struct {
 	t       T
 }
 
-// Open opens a Machine with small memtables. A nil config.FS is a new filesystem in memory.
+// Open opens a Machine. By default it has small memtables and a new filesystem in memory.
 func Open(t T, config machine.Config) *Node {
 	if config.FS == nil {
 		config.FS = vfs.NewMemory()
 	}
-	config.Directory = Directory
-	config.Resources = storage.NewResources(storage.ResourceOptions{ReadConcurrency: 1, Index: index.ResourceOptions{MemtableEvents: 256}})
+	config.Directory = cmp.Or(config.Directory, Directory)
+	if config.Resources == nil {
+		config.Resources = storage.NewResources(storage.ResourceOptions{ReadConcurrency: 1, Index: index.ResourceOptions{MemtableEvents: 256}})
+	}
 	opened, err := machine.Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = opened.Close() })

@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
+)
+
+func buildBackup(t testing.TB) []byte {
+	hq := machinetest.NewRealm(t, "hq", 520)
+	hq.Mirror(machinetest.NewRealm(t, "site", 20), 10)
+	manifest, logs, err := hq.View().PlanBackup(api.BackupRequest{})
+	require.NoError(t, err)
+	var output bytes.Buffer
+	require.NoError(t, Write(&output, Header{Manifest: manifest}, func(logIndex int, buffer []byte, positions eventlog.Range) ([]byte, api.Position, error) {
+		return logs[logIndex].Export(buffer, positions, 1<<20)
+	}))
+	return output.Bytes()
+}
+
+func TestEveryTruncationAndEveryChangedByteIsDetected(t *testing.T) {
+	data := buildBackup(t)
+	header, err := Check(bytes.NewReader(data))
+	require.NoError(t, err)
+	require.EqualValues(t, 521, header.Manifest.OwnMark.Position)
+	for offset := range data {
+		changed := slices.Clone(data)
+		changed[offset] ^= 1 << (offset % 8)
+		for _, invalid := range [][]byte{changed, data[:offset], slices.Concat(data, data[offset:])} {
+			_, err := Check(bytes.NewReader(invalid))
+			require.ErrorIs(t, err, ErrInvalid, "offset %d", offset)
+		}
+	}
+}
+
+func FuzzCheck(f *testing.F) {
+	f.Add(buildBackup(f))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if header, err := Check(bytes.NewReader(data)); err == nil {
+			require.Less(t, header.After, header.Manifest.OwnMark.Position)
+		}
+	})
+}

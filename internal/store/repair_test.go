@@ -1,0 +1,139 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// damageLog flips one bit at the given fraction of the first segment in a directory of the store.
+func (n *testNode) damageLog(directory string, fraction float64) {
+	t := n.realm.t
+	names, err := n.disk.List(n.buildPath(directory))
+	require.NoError(t, err)
+	path := n.buildPath(directory, names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".seg") })])
+	data, err := vfs.ReadFile(n.disk, path)
+	require.NoError(t, err)
+	eventlogtest.FlipBit(t, n.disk, path, int(fraction*float64(len(data))))
+}
+
+// startDamagedRealm returns a realm in which each node has a different damaged
+// block in its own log and in a mirror, and the events from before the damage.
+func startDamagedRealm(t *testing.T, scrubInterval time.Duration) (*testRealm, []api.Event) {
+	realm := startRealm(t, func(config *Config) {
+		useFrequentCheckpoints(config)
+		config.ScrubInterval = scrubInterval
+		// Indexes that are on disk keep a restart from reading the damaged blocks.
+		config.Resources.Index.MemtableEvents = 256
+	})
+	mirrorOrigin(machinetest.NewRealm(t, "site", 6000), realm.nodes...)
+	realm.nodes[0].appendBatches("event", 60)
+	realm.waitUntilEqual()
+	expected := realm.nodes[0].replay(api.ReadEventsRequest{})
+	for _, node := range realm.nodes {
+		require.NoError(t, node.shutDown())
+	}
+	for index, node := range realm.nodes {
+		node.damageLog(machine.OwnDirectory, 0.05+0.1*float64(index))
+		node.damageLog(filepath.Join(machine.MirrorsDirectory, "site.0"), 0.05+0.1*float64(index))
+		node.start()
+	}
+	return realm, expected
+}
+
+func TestScrubberRepairsDifferentBlockOnEachNode(t *testing.T) {
+	t.Parallel()
+	realm, expected := startDamagedRealm(t, 100*time.Millisecond)
+	for _, node := range realm.nodes {
+		waitUntil(t, "both logs are repaired", func() bool { return node.RepairedRanges() >= 2 })
+		require.Equal(t, expected, node.replay(api.ReadEventsRequest{}))
+	}
+}
+
+func TestReadsAndAppendsRepairTheBlocksThatTheyNeed(t *testing.T) {
+	t.Parallel()
+	realm, expected := startDamagedRealm(t, time.Hour)
+	require.True(t, realm.nodes[0].appendEvent("hq/batch-0", "event-0-0").Duplicate)
+	for _, node := range realm.nodes {
+		require.Equal(t, expected, node.replay(api.ReadEventsRequest{}))
+		waitUntil(t, "the repairs are counted", func() bool { return node.RepairedRanges() >= 2 })
+	}
+}
+
+func TestVerifyRepairsAndComparesEveryLog(t *testing.T) {
+	t.Parallel()
+	realm, _ := startDamagedRealm(t, time.Hour)
+	realm.waitUntilEqual()
+	var report api.VerifyReport
+	for _, node := range realm.nodes {
+		var err error
+		report, err = node.Verify(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, report.Problems)
+		require.EqualValues(t, 2, node.RepairedRanges())
+	}
+	require.Len(t, report.Logs, 3)
+	for _, log := range report.Logs {
+		require.Equal(t, []string{"hq-1", "hq-2", "hq-3", "hq-4"}, log.AgreeingPeers)
+	}
+}
+
+func TestNodeThatDivergesFromTheMajorityStopsAndIsRebuilt(t *testing.T) {
+	t.Parallel()
+	realm := startRealm(t, useFrequentCheckpoints)
+	faulty, intact := realm.nodes[0], realm.nodes[1]
+	intact.appendBatches("event", 20)
+	realm.waitUntilEqual()
+	expected := intact.replay(api.ReadEventsRequest{})
+	faulty.restart(func() {})
+	realm.waitUntilEqual()
+	altered := expected[len(expected)-1]
+	altered.Data = []byte("a flipped bit in memory")
+	require.NoError(t, faulty.OwnLog().Truncate(altered.Position-1))
+	require.NoError(t, faulty.OwnLog().Append([]api.Event{altered}))
+
+	for _, node := range []*testNode{intact, faulty} {
+		report, err := node.Verify(t.Context())
+		require.NoError(t, err)
+		require.Contains(t, report.Problems[0], "other chain hashes")
+		logs, err := node.machine.View().OpenLogs()
+		require.NoError(t, err)
+		require.Equal(t, node == faulty, node.checkDivergence(t.Context(), logs[0]) != nil)
+	}
+	faulty.restart(func() {})
+	require.Equal(t, expected, faulty.replay(api.ReadEventsRequest{}))
+	names, err := faulty.disk.List(faulty.buildPath())
+	require.NoError(t, err)
+	require.Regexp(t, "^diverged-", names[0])
+}
+
+func FuzzProbeMessages(f *testing.F) {
+	f.Add(probeRequest{logName: "hq", position: 7}.encode())
+	f.Add(probeResponse{mark: event.Mark{Position: 7}, isConfirmed: true}.encode())
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		openFrame := func(payload []byte) *bufio.Reader {
+			return bufio.NewReader(bytes.NewReader(frameProbeMessage(payload)))
+		}
+		if request, err := readProbeMessage(openFrame(payload), decodeProbeRequest); err == nil {
+			decoded, _ := readProbeMessage(openFrame(request.encode()), decodeProbeRequest)
+			require.Equal(t, request, decoded)
+		}
+		if response, err := readProbeMessage(openFrame(payload), decodeProbeResponse); err == nil {
+			decoded, _ := readProbeMessage(openFrame(response.encode()), decodeProbeResponse)
+			require.Equal(t, response, decoded)
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
+)
+
+func (n *testNode) takeBackup(request api.BackupRequest) []byte {
+	var output bytes.Buffer
+	require.NoError(n.realm.t, n.Backup(n.realm.t.Context(), request, &output))
+	return output.Bytes()
+}
+
+func (n *testNode) restoreBackup(data []byte) (api.Incarnation, error) {
+	return n.Restore(n.realm.t.Context(), api.RestoreRequest{}, bytes.NewReader(data))
+}
+
+func TestRestoreKeepsEventIDsMirrorsAndCursors(t *testing.T) {
+	t.Parallel()
+	source, site := startRealm(t, nil).nodes[0], machinetest.NewRealm(t, "site", 0)
+	for _, idPrefix := range []string{"first", "second", "third"} {
+		source.appendBatches(idPrefix, 4)
+		site.AppendEvents(idPrefix, 300)
+		mirrorOrigin(site, source)
+	}
+	data, expected := source.takeBackup(api.BackupRequest{}), source.replay(api.ReadEventsRequest{})
+	_, err := source.restoreBackup(data)
+	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
+
+	realm := startEmptyRealm(t, nil)
+	incarnation, err := realm.nodes[2].restoreBackup(data)
+	require.NoError(t, err)
+	require.EqualValues(t, 1201, incarnation.ParentPosition)
+	for _, node := range realm.nodes {
+		node.receiveMirror(site)
+		actual := node.replay(api.ReadEventsRequest{})
+		require.Equal(t, expected, actual[:len(actual)-1])
+		require.Equal(t, incarnation.ID, actual[len(expected)].ID)
+		require.True(t, node.appendEvent("hq/batch-0", "first-0-0").Duplicate)
+	}
+}
+
+func TestRestoreRefusesBadBackupsAndResumesAfterInterruption(t *testing.T) {
+	t.Parallel()
+	source := startRealm(t, nil).nodes[0]
+	source.appendBatches("event", 30)
+	mirrorOrigin(machinetest.NewRealm(t, "site", 10), source)
+	data := source.takeBackup(api.BackupRequest{Realm: "hq"})
+	flipped := slices.Clone(data)
+	flipped[len(data)/2] ^= 1
+
+	target := startEmptyRealm(t, nil).nodes[0]
+	_, err := target.restoreBackup(source.takeBackup(api.BackupRequest{Realm: "site"}))
+	require.ErrorContains(t, err, `the backup is of realm "site"`)
+	_, err = target.restoreBackup(source.takeBackup(api.BackupRequest{Realm: "hq", After: 1024}))
+	require.ErrorContains(t, err, "has not staged")
+	for _, invalid := range [][]byte{nil, []byte("{}"), flipped, data[:len(data)/2]} {
+		_, err := target.restoreBackup(invalid)
+		require.Equal(t, api.CodeInvalidArgument, api.CodeOf(err), err)
+	}
+	target.restart(func() {})
+	state, err := target.CheckRestoreTarget(t.Context())
+	require.NoError(t, err)
+	remainder := source.takeBackup(api.BackupRequest{Realm: "hq", After: state.StagedPosition})
+	require.Less(t, len(remainder), len(data)*3/4)
+	_, err = target.Restore(t.Context(), api.RestoreRequest{IncarnationID: "absent"}, bytes.NewReader(remainder))
+	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
+	_, err = target.restoreBackup(remainder)
+	require.NoError(t, err)
+	request := api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: "hq/batch"}}
+	require.Equal(t, source.replay(request), target.replay(request))
+}
+
+func TestEventsSurviveTheLossOfAllRaftState(t *testing.T) {
+	t.Parallel()
+	realm := startRealm(t, nil)
+	survivor := realm.nodes[0]
+	survivor.appendBatches("event", 7)
+	_, err := survivor.OwnLog().Sync()
+	require.NoError(t, err)
+	for _, node := range realm.nodes {
+		require.NoError(t, node.shutDown())
+		require.NoError(t, node.disk.Remove("data/raft"))
+	}
+	require.NoError(t, realm.nodes[4].disk.Remove("data"))
+	for _, node := range realm.nodes {
+		node.start()
+	}
+	require.ErrorContains(t, realm.nodes[4].Init(t.Context()), "node hq-1 holds 701 of its events")
+
+	target := startEmptyRealm(t, nil).nodes[0]
+	incarnation, err := target.restoreBackup(survivor.takeBackup(api.BackupRequest{Realm: "hq", Stale: true}))
+	require.NoError(t, err)
+	require.EqualValues(t, 701, incarnation.ParentPosition)
+}
