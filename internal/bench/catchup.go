@@ -179,6 +179,7 @@ func measureCatchupRoles(ctx context.Context, options CatchupOptions, firstSiteN
 		if err != nil {
 			return part, err
 		}
+		r.ReportProgress("the nodes of headquarters are at %v", hq.listURLsLeaderFirst())
 		c := newCatchup(r, options, hq)
 		var roles sync.WaitGroup
 		for index, site := range sites {

@@ -243,6 +243,7 @@ func (r *run) loadTarget(target Target, retryTimeout time.Duration) (loaded load
 	if loaded.realm, err = r.openTarget(target); err != nil {
 		return loaded, err
 	}
+	r.ReportProgress("the leader of %s is at %s", loaded.name, loaded.listURLsLeaderFirst()[0])
 	if loaded.drivers, err = loaded.openDrivers(target, retryTimeout); err != nil {
 		return loaded, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchRestartCommand(),
 	)
 	command.PersistentFlags().Duration("timeout", 2*time.Hour, "time after which the benchmark fails")
+	command.PersistentFlags().String("cpu-profile", "", "`file` for a CPU profile of the load generator")
 	return command
 }
 
@@ -40,6 +42,11 @@ func newBenchmarkCommand[Result any](name, summary string, host *bench.Host, mea
 				return err
 			}
 		}
+		stopProfile, err := startCPUProfile(command)
+		if err != nil {
+			return err
+		}
+		defer stopProfile()
 		start := time.Now()
 		host.ReportProgress = func(format string, arguments ...any) {
 			fmt.Fprintf(command.ErrOrStderr(), "%6.1fs %s\n", time.Since(start).Seconds(), fmt.Sprintf(format, arguments...))
@@ -59,6 +66,21 @@ func newBenchmarkCommand[Result any](name, summary string, host *bench.Host, mea
 		return printJSON(command, result)
 	}
 	return &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: run}
+}
+
+func startCPUProfile(command *cobra.Command) (stop func(), err error) {
+	path, _ := command.Flags().GetString("cpu-profile")
+	if path == "" {
+		return func() {}, nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		_ = file.Close()
+	}, pprof.StartCPUProfile(file)
 }
 
 // newTargetBenchmarkCommand is newBenchmarkCommand for options that embed target.
