@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 		newForkCommand(),
+		newWorkerCommand(),
 		newJobCommand(),
 		newWantCommand(),
 		newRunCommand(),

@@ -51,13 +51,15 @@ type Config struct {
 type Orchestrator struct {
 	config Config
 	fold   *fold
+	// createdAt is the origin of the scheduler's monotonic time.
+	createdAt time.Time
 }
 
 var _ api.Builds = (*Orchestrator)(nil)
 
 // New returns an Orchestrator. It does no I/O.
 func New(config Config) *Orchestrator {
-	return &Orchestrator{config: config, fold: &fold{config: config, lock: semaphore.NewWeighted(1)}}
+	return &Orchestrator{config: config, fold: &fold{config: config, lock: semaphore.NewWeighted(1)}, createdAt: time.Now()}
 }
 
 func (o *Orchestrator) newSchedulerConfig() scheduler.Config {
@@ -159,19 +161,16 @@ func (o *Orchestrator) runRound(ctx context.Context, planner *scheduler.Schedule
 	group.Wait()
 	o.fold.withLock(func() {
 		for index, decision := range decisions {
-			planner.Complete(decision, results[index], errs[index], time.Since(processStart))
+			planner.Complete(decision, results[index], errs[index], time.Since(o.createdAt))
 		}
 	})
 	return stateChanged, err
 }
 
-// processStart is the origin of the scheduler's monotonic time.
-var processStart = time.Now()
-
 func (o *Orchestrator) newEnvironment(ctx context.Context) scheduler.Environment {
 	return scheduler.Environment{
 		RealmTime: o.config.Now(),
-		Monotonic: time.Since(processStart),
+		Monotonic: time.Since(o.createdAt),
 		Reader: func(request api.ReadStreamRequest) (api.StreamPage, error) {
 			ctx, cancel := context.WithTimeout(ctx, schedulerReadTimeout)
 			defer cancel()

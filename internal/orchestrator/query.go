@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -183,13 +184,19 @@ func describeReadBackError(id string, err error) error {
 	return nil
 }
 
+// resolveLocalReference returns the ID in the reference of an item to change, which only its own realm can do.
+func (o *Orchestrator) resolveLocalReference(kind model.Kind, reference string) (id string, err error) {
+	realm, id := o.splitReference(reference)
+	if realm != o.config.Realm {
+		err = api.Errorf(api.CodeFailedPrecondition, "%s %.200q belongs to realm %.100q; send the request to a node of that realm", kind, id, realm)
+	}
+	return id, err
+}
+
 // resolveCancel validates request and returns the ID that it names.
 func (o *Orchestrator) resolveCancel(kind model.Kind, request api.CancelRequest) (id string, err error) {
-	realm, id := o.splitReference(request.ID)
-	if realm != o.config.Realm {
-		return "", api.Errorf(api.CodeFailedPrecondition, "%s %.200q belongs to realm %.100q; cancel it through a node of that realm", kind, id, realm)
-	}
-	return id, validateReason(request.Reason)
+	id, err = o.resolveLocalReference(kind, request.ID)
+	return id, cmp.Or(err, validateReason(request.Reason))
 }
 
 // checkDelivery refuses a request for a realm that would never read it.

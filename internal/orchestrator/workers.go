@@ -47,7 +47,11 @@ func (o *Orchestrator) ListWorkers(ctx context.Context, request api.BuildListReq
 // DrainWorker implements api.Builds.
 func (o *Orchestrator) DrainWorker(ctx context.Context, request api.DrainWorkerRequest) (api.Worker, error) {
 	q := o.newQuery(ctx)
-	if _, _, err := describeWorker(q, o.config.Realm, request.Name); err != nil {
+	name, err := o.resolveLocalReference(model.KindWorker, request.Name)
+	if err == nil {
+		_, _, err = describeWorker(q, o.config.Realm, name)
+	}
+	if err != nil {
 		return api.Worker{}, err
 	}
 	eventType := model.TypeWorkerDrained
@@ -55,9 +59,9 @@ func (o *Orchestrator) DrainWorker(ctx context.Context, request api.DrainWorkerR
 		eventType = model.TypeWorkerResumed
 	}
 	batch := model.NewBatch(o.config.Realm, model.GenerateNonce())
-	batch.AddWorkerEvent(request.Name, eventType, model.Empty{})
+	batch.AddWorkerEvent(name, eventType, model.Empty{})
 	if err := q.appendBatch(batch); err != nil {
 		return api.Worker{}, err
 	}
-	return readBack(q, describeWorker, request.Name)
+	return readBack(q, describeWorker, name)
 }

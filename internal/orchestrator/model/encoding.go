@@ -2,6 +2,7 @@ package model
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -55,6 +56,16 @@ func checkFormat(event api.Event) error {
 // ReportMalformed logs that event is skipped.
 func ReportMalformed(event api.Event, cause error) {
 	slog.Warn("skipped a malformed build event", "stream", event.Stream, "version", event.Version, "type", event.Type, "error", cause)
+}
+
+// SkipMalformed reports the event that could not be decoded, and returns nil. It
+// returns cause for an event of a later release, which is handled after an upgrade.
+func SkipMalformed(event api.Event, cause error) error {
+	if errors.Is(cause, codec.ErrNewerFormat) {
+		return cause
+	}
+	ReportMalformed(event, cause)
+	return nil
 }
 
 // FormatMessage formats a message and truncates it to MaxMessageBytes.

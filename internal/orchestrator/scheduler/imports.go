@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -92,21 +91,11 @@ func (s *Scheduler) importEvents(key model.Key, events []api.Event, importEvent 
 	return nil
 }
 
-// skipMalformed reports why event cannot be imported. It returns an error only
-// for an event of a later release, which is imported after an upgrade.
-func skipMalformed(event api.Event, cause error) error {
-	if errors.Is(cause, codec.ErrNewerFormat) {
-		return cause
-	}
-	model.ReportMalformed(event, cause)
-	return nil
-}
-
 // importInvalidation creates a local taint if anything here has read one of the tainted instances.
 func (s *Scheduler) importInvalidation(batch *model.Batch, event api.Event) error {
 	announced, err := model.Decode[model.TaintCreated](event)
 	if err != nil {
-		return skipMalformed(event, err)
+		return model.SkipMalformed(event, err)
 	}
 	origin, _ := api.SplitStream(event.Stream)
 	isLiveInput := make(map[api.Instance]bool)
@@ -197,7 +186,7 @@ func (s *Scheduler) importJobs(key model.Key, origin string) (changesJobs bool, 
 func (s *Scheduler) listJobChanges(origin string, catalogEvent api.Event) (map[string]api.NewEvent, error) {
 	catalog, err := model.Decode[model.CatalogPublished](catalogEvent)
 	if err != nil {
-		return nil, skipMalformed(catalogEvent, err)
+		return nil, model.SkipMalformed(catalogEvent, err)
 	}
 	published, err := s.environment.Reader.ReadJobs(origin, catalog)
 	changes := make(map[string]api.NewEvent)

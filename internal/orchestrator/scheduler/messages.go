@@ -20,7 +20,7 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event) error {
 	}
 	switch {
 	case err != nil:
-		return skipMalformed(event, err)
+		return model.SkipMalformed(event, err)
 	case message.Want != nil:
 		return s.createOnce(batch, model.KindWant, localID, func() { batch.CreateWant(localID, convertRemoteWant(*message.Want, event.Time)) })
 	case message.Taint != nil:

@@ -56,7 +56,7 @@ func (c Config) WithDefaults() Config {
 type Environment struct {
 	// RealmTime is the median of the nodes' clocks. It drives schedules, retry delays and want expiry.
 	RealmTime time.Time
-	// Monotonic counts from any origin, and drives leases.
+	// Monotonic counts from any earlier instant, and drives leases.
 	Monotonic time.Duration
 	// Reader must be at least as current as the State.
 	Reader       model.Reader

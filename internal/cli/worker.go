@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/orchestrator/worker"
+)
+
+// maxWorkerCores bounds the threads of a worker process, which only waits for its jobs and the store.
+const maxWorkerCores = 2
+
+var workerListing = listing[api.Worker]{
+	plural:  "workers",
+	filters: []string{"state"},
+	columns: []any{"NAME", "REALM", "STATE", "RUNS", "SLOTS", "LABELS", "REGISTERED"},
+	formatRow: func(item api.Worker) []any {
+		var runCount any = ""
+		if item.LiveRunCount != nil {
+			runCount = *item.LiveRunCount
+		}
+		return []any{item.Name, item.Realm, item.State, runCount, item.Slots, strings.Join(item.Labels, ","), formatTime(item.RegisteredAt)}
+	},
+	fetchPage: func(ctx context.Context, builds api.Builds, request api.BuildListRequest) ([]api.Worker, string, error) {
+		list, err := builds.ListWorkers(ctx, request)
+		return list.Workers, list.Next, err
+	},
+}
+
+func newWorkerCommand() *cobra.Command {
+	var config worker.Config
+	command := &cobra.Command{
+		Use:     "worker",
+		Short:   "Run a realm's jobs on this machine",
+		Example: "  realmlog worker --endpoint 10.0.1.1:7411,10.0.1.2:7411 --name board-07 --slots 4 --label gpu",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runWorker(command, config) },
+	}
+	hostName, _ := os.Hostname()
+	flags := command.Flags()
+	flags.StringVar(&config.Name, "name", hostName, "name that is unique in the realm")
+	flags.IntVar(&config.Slots, "slots", runtime.NumCPU(), "count of jobs to run at once")
+	flags.StringSliceVar(&config.Labels, "label", nil, "label that a job can require; repeatable")
+	flags.StringSliceVar(&config.PassEnvironment, "pass-env", nil, "`name` of an environment variable that jobs inherit; repeatable")
+	flags.StringVar(&config.WorkDirectory, "work-dir", "", "`directory` for the files of live runs (default: the temporary directory)")
+	flags.StringVar(&config.OutputDirectory, "output-dir", "", "`directory` that keeps outputs above 16 MiB (default: outputs in --work-dir, else in ~/.local/state/realmlog)")
+	command.AddCommand(workerListing.newCommand(),
+		newWorkerDrainCommand("drain", "Give a worker no new runs; its live runs continue", false),
+		newWorkerDrainCommand("resume", "Give a drained worker runs again", true))
+	return command
+}
+
+func runWorker(command *cobra.Command, config worker.Config) error {
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxWorkerCores))
+	endpoints, err := resolveEndpoints(command, "")
+	if err != nil {
+		return err
+	}
+	// The worker may start before the nodes, so it does not require a connection yet.
+	store, err := newClient(command, client.Config{Endpoints: endpoints})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	config.Store, config.Endpoint = store, strings.Join(endpoints, ",")
+	config.OutputDirectory = cmp.Or(config.OutputDirectory, selectOutputDirectory(config.WorkDirectory))
+	config.PassEnvironment = append(config.PassEnvironment, "REALMLOG_NO_DISCOVERY")
+	return worker.Run(command.Context(), config)
+}
+
+// selectOutputDirectory never selects the temporary directory, because outputs are permanent.
+func selectOutputDirectory(workDirectory string) string {
+	home, err := os.UserHomeDir()
+	if workDirectory == "" && err != nil {
+		return ""
+	}
+	return filepath.Join(cmp.Or(workDirectory, filepath.Join(home, ".local", "state", "realmlog")), "outputs")
+}
+
+func newWorkerDrainCommand(verb, summary string, resumes bool) *cobra.Command {
+	return &cobra.Command{
+		Use:   verb + " [REALM/]NAME",
+		Short: summary,
+		Args:  requireArgument("NAME"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request := api.DrainWorkerRequest{Name: arguments[0], Resume: resumes}
+			return callAndPrint(command, extractRealm(arguments[0]), (*client.Client).DrainWorker, request, writeFields)
+		},
+	}
+}

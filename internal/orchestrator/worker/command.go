@@ -1,0 +1,71 @@
+package worker
+
+import (
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kolvana/realmlog/internal/orchestrator/worker/supervisor"
+)
+
+// ownProgram is the program name that stands for the worker's own executable.
+const ownProgram = "realmlog"
+
+// systemVariables are inherited by every job. Any other variable of the worker
+// may be a secret, and what a job prints is stored in readable events.
+var systemVariables = []string{"PATH", "HOME", "USER", "LANG", "LC_ALL", "LC_CTYPE", "TZ", "TMPDIR"}
+
+func (e *execution) buildCommand(files workspace) (command supervisor.Command, err error) {
+	command = supervisor.Command{Directory: files.directory, Arguments: e.scheduled.Job.Command}
+	variables := e.buildEnvironment(files)
+	for _, name := range slices.Sorted(maps.Keys(variables)) {
+		command.Environment = append(command.Environment, name+"="+variables[name])
+	}
+	command.Path, err = findProgram(command.Arguments)
+	return command, err
+}
+
+func findProgram(arguments []string) (string, error) {
+	switch {
+	case len(arguments) == 0:
+		return "", exec.ErrNotFound
+	case arguments[0] == ownProgram:
+		return os.Executable()
+	}
+	path, err := exec.LookPath(arguments[0])
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
+}
+
+func (e *execution) buildEnvironment(files workspace) map[string]string {
+	variables := make(map[string]string)
+	for _, name := range slices.Concat(systemVariables, e.PassEnvironment) {
+		if value, isSet := os.LookupEnv(name); isSet {
+			variables[name] = value
+		}
+	}
+	maps.Copy(variables, e.scheduled.Job.Env)
+	maps.Copy(variables, map[string]string{
+		"REALMLOG_PARTITION": e.scheduled.Partition,
+		"REALMLOG_REALM":     e.realm,
+		"REALMLOG_RUN_ID":    e.runID,
+		"REALMLOG_ATTEMPT":   strconv.Itoa(e.scheduled.Attempt),
+		"REALMLOG_ENDPOINT":  e.Endpoint,
+		"REALMLOG_INPUT_DIR": files.resolvePath(inputDirectoryName),
+		"REALMLOG_OUTPUT":    files.resolvePath(outputFileName),
+		"REALMLOG_RESULT":    files.resolvePath(resultFileName),
+	})
+	if len(e.scheduled.Inputs) > 0 {
+		variables["REALMLOG_INPUT_MANIFEST"] = files.resolvePath(manifestFileName)
+	}
+	for name, value := range e.scheduled.Parameters {
+		variables["REALMLOG_PARAM_"+strings.ToUpper(name)] = value
+	}
+	return variables
+}

@@ -1,0 +1,73 @@
+package worker
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+// outputChunkBytes keeps the append of one chunk from delaying other appends for long.
+const outputChunkBytes = 512 << 10
+
+// jobResult is what the worker has to report.
+type jobResult struct {
+	model.RunOutcome
+	// outputData is the part of the output that is not stored yet.
+	outputData []byte
+}
+
+func (e *execution) addChunk(batch *model.Batch, kind model.Kind, eventType string, data []byte) {
+	if len(data) > 0 {
+		batch.AddEvent(kind.Stream(e.realm, e.runID), api.AnyVersion, api.NewEvent{Type: eventType, Data: data, Binary: true})
+	}
+}
+
+func (e *execution) appendChunk(ctx context.Context, kind model.Kind, eventType string, data []byte) (err error) {
+	batch := model.NewBatch(e.realm, model.GenerateNonce())
+	if e.addChunk(batch, kind, eventType, data); len(data) > 0 {
+		_, err = e.appendBatch(ctx, batch)
+	}
+	return err
+}
+
+func (e *execution) appendLog(data []byte) {
+	if err := e.appendChunk(e.reporting, model.KindLog, model.TypeLogChunk, data); err != nil {
+		slog.Warn("a part of the run's log was not recorded", "run", e.runID, "error", err)
+	}
+}
+
+// reportResult ends the run. The last chunks of the output and of the log share its append.
+func (e *execution) reportResult(ctx context.Context, result jobResult) error {
+	for ; len(result.outputData) > outputChunkBytes; result.outputData = result.outputData[outputChunkBytes:] {
+		if err := e.appendChunk(ctx, model.KindOutput, model.TypeOutputChunk, result.outputData[:outputChunkBytes]); err != nil {
+			return err
+		}
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	batch := model.NewBatch(e.realm, e.nonce+"-"+string(result.State))
+	batch.EndRun(e.runID, &e.scheduled, api.StreamExists, result.RunOutcome)
+	e.addChunk(batch, model.KindOutput, model.TypeOutputChunk, result.outputData)
+	e.addChunk(batch, model.KindLog, model.TypeLogChunk, e.log.readRemainder())
+	// A heartbeat that meets this append's own seal cancels ctx, so ctx must not hide the outcome.
+	_, err := e.appendBatch(e.reporting, batch)
+	if outcome, found := ReplaceRefusedSuccess(result.RunOutcome, err); found {
+		return e.reportResult(ctx, jobResult{RunOutcome: outcome})
+	}
+	return err
+}
+
+// ReplaceRefusedSuccess returns the outcome to report instead, if err says that
+// a success cannot be published although its run is live.
+func ReplaceRefusedSuccess(refused model.RunOutcome, err error) (replacement model.RunOutcome, found bool) {
+	if refused.State != api.RunSucceeded || api.CodeOf(err) != api.CodeWrongExpectedVersion {
+		return replacement, false
+	}
+	stream := api.AsError(err, api.CodeInternal).Stream
+	realm, _ := api.SplitStream(stream)
+	kind, path := model.SplitStream(stream)
+	return model.NewTaintedOutcome(realm + "/" + path), kind == model.KindPartition
+}

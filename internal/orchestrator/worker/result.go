@@ -1,0 +1,138 @@
+package worker
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"regexp"
+	"slices"
+	"syscall"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+const maxResultBytes = 1 << 20
+
+var sha256Syntax = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+// resultFile is the content of REALMLOG_RESULT.
+type resultFile struct {
+	Missing []string `json:"missing"`
+	// Output describes a file that the job has stored by itself.
+	Output *api.Output `json:"output"`
+}
+
+// readResult interprets the files of a job that exited by itself.
+func (w workspace) readResult(status syscall.WaitStatus) (result jobResult) {
+	var declared resultFile
+	err := readOptionalFile(w.resolvePath(resultFileName), declared.decode)
+	if err == nil {
+		err = errors.Join(declared.validateOutput(), declared.validateMissing(w.scheduled.Inputs))
+	}
+	switch {
+	case err == nil && len(declared.Missing) > 0:
+		result.RunOutcome = model.NewRunFailure(model.ReasonMissingInputs, "the job reported missing inputs, such as %s", declared.Missing[0])
+		result.Missing = declared.Missing
+	case status.Signaled():
+		result.RunOutcome = model.NewRunFailure(model.ReasonExitStatus, "signal %d (%s)", int(status.Signal()), status.Signal())
+	case status.ExitStatus() != 0:
+		result.RunOutcome = model.NewRunFailure(model.ReasonExitStatus, "exit status %d", status.ExitStatus())
+	case err != nil:
+		result.RunOutcome = model.NewRunFailure(model.ReasonInvalidResult, "REALMLOG_RESULT: %v", err)
+	default:
+		result.State, result.Output = api.RunSucceeded, declared.Output
+		if err := w.readOutput(&result); err != nil {
+			return jobResult{RunOutcome: model.NewRunFailure(model.ReasonInvalidResult, "REALMLOG_OUTPUT: %v", err)}
+		}
+	}
+	return result
+}
+
+func (w workspace) readOutput(result *jobResult) error {
+	return readOptionalFile(w.resolvePath(outputFileName), func(file io.Reader, sizeBytes int64) (err error) {
+		switch {
+		case result.Output != nil:
+			return errors.New("the job wrote this file and also declared an output in REALMLOG_RESULT")
+		case sizeBytes > api.MaxOutputBytes:
+			result.Output, err = w.retainOutput(file)
+			return err
+		}
+		digest := model.NewOutputDigest()
+		result.outputData = make([]byte, sizeBytes)
+		_, err = io.ReadFull(io.TeeReader(file, digest), result.outputData)
+		result.Output = digest.Describe()
+		return err
+	})
+}
+
+// readOptionalFile calls read unless path does not exist.
+func readOptionalFile(path string, read func(file io.Reader, sizeBytes int64) error) error {
+	// Without O_NONBLOCK, opening a FIFO would wait for a writer.
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return errors.Join(errors.New("it must be a regular file"), err)
+	}
+	return read(file, info.Size())
+}
+
+func (r *resultFile) decode(file io.Reader, sizeBytes int64) error {
+	if sizeBytes > maxResultBytes {
+		return fmt.Errorf("it has %d bytes; the limit is %d", sizeBytes, maxResultBytes)
+	}
+	content, err := io.ReadAll(file)
+	if err != nil || len(bytes.TrimSpace(content)) == 0 {
+		return err
+	}
+	// A misspelled "missing" must not publish an output that lacks its inputs.
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(r); err != nil || !json.Valid(content) {
+		return errors.Join(errors.New(`it must be one JSON object, in UTF-8 without a byte order mark, with the key "missing" or "output"`), err)
+	}
+	return nil
+}
+
+func (r *resultFile) validateMissing(provided []model.Input) error {
+	if len(r.Missing) > api.MaxRunInputs {
+		return fmt.Errorf("missing names %d partitions; the limit is %d", len(r.Missing), api.MaxRunInputs)
+	}
+	hasNewInput := len(r.Missing) == 0
+	for _, name := range r.Missing {
+		if err := partition.Validate(name); err != nil {
+			return err
+		}
+		hasNewInput = hasNewInput || !slices.ContainsFunc(provided, func(input model.Input) bool { return input.Partition == name })
+	}
+	if !hasNewInput {
+		return fmt.Errorf("missing names only inputs that the run was given, such as %s, so it would repeat forever", r.Missing[0])
+	}
+	return nil
+}
+
+func (r *resultFile) validateOutput() error {
+	if r.Output == nil {
+		return nil
+	}
+	location, err := url.Parse(r.Output.URI)
+	if err != nil || !location.IsAbs() || len(r.Output.URI) > model.MaxMessageBytes || !sha256Syntax.MatchString(r.Output.SHA256) || r.Output.SizeBytes < 0 {
+		return errors.New("output needs an absolute uri, a sha256 of 64 lower-case hexadecimal digits, and size_bytes")
+	}
+	if _, hasPassword := location.User.Password(); hasPassword {
+		return errors.New("the uri of output has a password, and would be stored in readable events")
+	}
+	return nil
+}

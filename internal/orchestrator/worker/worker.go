@@ -1,0 +1,217 @@
+// Package worker executes the runs that a realm's scheduler assigns to it.
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/worker/supervisor"
+)
+
+const (
+	maxSlots = 10_000
+	// shutdownTimeout bounds how long a stopping worker tries to report its runs.
+	shutdownTimeout = 3 * time.Second
+	storeRetryDelay = 100 * time.Millisecond
+)
+
+// Config configures a worker.
+type Config struct {
+	Store api.Store
+	// Name is unique in the realm. A later process with the same name replaces this one.
+	Name   string
+	Slots  int
+	Labels []string
+	// Endpoint is the REALMLOG_ENDPOINT of jobs.
+	Endpoint string
+	// PassEnvironment names variables that jobs inherit, beyond those that only describe the system.
+	PassEnvironment []string
+	// WorkDirectory holds the files of live runs; the default is os.TempDir.
+	WorkDirectory string
+	// OutputDirectory keeps the outputs above api.MaxOutputBytes, by hash.
+	OutputDirectory string
+}
+
+func (c Config) validate() error {
+	if c.Slots < 1 || c.Slots > maxSlots {
+		return fmt.Errorf("slots %d must be between 1 and %d", c.Slots, maxSlots)
+	}
+	err := jobspec.ValidateName("worker name", c.Name)
+	for _, label := range c.Labels {
+		err = cmp.Or(err, api.ValidateText("label", label, api.MaxBuildIDBytes))
+	}
+	return err
+}
+
+// worker appends nothing while it is idle. It follows its queue stream, and the
+// scheduler learns of its loss from the first run that it does not start.
+type worker struct {
+	Config
+	realm, nonce     string
+	scratchDirectory string
+	supervisor       *supervisor.Supervisor
+	// slots keeps a new job from overlapping a canceled one that is still being killed.
+	slots *semaphore.Weighted
+	// stopping is done once jobs are to be killed, and reporting shutdownTimeout later.
+	stopping, reporting context.Context
+
+	executions sync.WaitGroup
+	// revokers has a context.CancelFunc for each run ID.
+	revokers sync.Map
+}
+
+// Run executes runs until ctx is done. It then kills their jobs and returns the runs to the scheduler.
+func Run(ctx context.Context, config Config) error {
+	w := &worker{Config: config, nonce: model.GenerateNonce(), slots: semaphore.NewWeighted(int64(config.Slots))}
+	if err := config.validate(); err != nil {
+		return err
+	}
+	if err := w.startSupervisor(); err != nil {
+		return err
+	}
+	defer w.supervisor.Close()
+	stopping, stop := context.WithCancelCause(ctx)
+	reporting, stopReporting := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopReporting()
+	w.stopping, w.reporting = stopping, reporting
+	go func() {
+		<-w.supervisor.Done()
+		stop(supervisor.ErrExited)
+	}()
+
+	stop(w.followQueue(stopping))
+	defer time.AfterFunc(shutdownTimeout, stopReporting).Stop()
+	if w.realm != "" {
+		_, _ = w.appendWorkerEvent(reporting, model.TypeWorkerStopped, model.WorkerProcess{Nonce: w.nonce})
+	}
+	w.executions.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(stopping)
+}
+
+func (w *worker) startSupervisor() error {
+	parent, err := filepath.Abs(cmp.Or(w.WorkDirectory, os.TempDir()))
+	if err == nil {
+		err = os.MkdirAll(parent, 0o700)
+	}
+	if err == nil {
+		w.scratchDirectory, err = os.MkdirTemp(parent, "realmlog-runs-")
+	}
+	if err != nil {
+		return fmt.Errorf("create the work directory: %w", err)
+	}
+	if w.supervisor, err = supervisor.Start(w.scratchDirectory); err != nil {
+		return errors.Join(err, os.Remove(w.scratchDirectory))
+	}
+	return nil
+}
+
+func (w *worker) followQueue(ctx context.Context) error {
+	status, err := retryCall(ctx, func() (api.Status, error) { return w.Store.Status(ctx) })
+	if err != nil {
+		return err
+	}
+	w.realm = status.Realm
+	queue, err := w.register(ctx)
+	if err != nil {
+		return err
+	}
+	for event, err := range api.SubscribeStream(ctx, w.Store, api.ReadStreamRequest{Stream: queue.Stream, From: queue.LastVersion + 1}) {
+		if err == nil {
+			err = w.handleQueueEvent(ctx, event)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("stream %q is sealed; use another worker name", queue.Stream)
+}
+
+func (w *worker) register(ctx context.Context) (queue api.AppendResult, err error) {
+	registration := model.WorkerRegistered{WorkerProcess: model.WorkerProcess{Nonce: w.nonce}, Slots: w.Slots, Labels: w.Labels}
+	if queue, err = w.appendWorkerEvent(ctx, model.TypeWorkerRegistered, registration); err == nil {
+		slog.Info("worker registered", "realm", w.realm, "worker", w.Name, "slots", w.Slots)
+	}
+	return queue, err
+}
+
+func (w *worker) appendWorkerEvent(ctx context.Context, eventType string, data any) (queue api.AppendResult, err error) {
+	batch := model.NewBatch(w.realm, model.GenerateNonce())
+	batch.AddWorkerEvent(w.Name, eventType, data)
+	results, err := w.appendBatch(ctx, batch)
+	if err != nil {
+		return queue, err
+	}
+	return results[0], nil
+}
+
+func (w *worker) handleQueueEvent(ctx context.Context, event api.Event) error {
+	data, err := model.Decode[struct {
+		model.Assignment
+		model.WorkerProcess
+	}](event)
+	switch {
+	case err != nil:
+		return model.SkipMalformed(event, err)
+	case event.Type == model.TypeAssignmentCreated:
+		w.startExecution(data.RunID, event.Position)
+	case event.Type == model.TypeAssignmentRevoked:
+		if revoke, found := w.revokers.Load(data.RunID); found {
+			revoke.(context.CancelFunc)()
+		}
+	case event.Type == model.TypeWorkerLost && data.Nonce == w.nonce:
+		_, err = w.register(ctx)
+	case event.Type == model.TypeWorkerRegistered && data.Nonce != w.nonce:
+		err = fmt.Errorf("another process has registered as worker %q in realm %q; give each worker its own name", w.Name, w.realm)
+	}
+	return err
+}
+
+func (w *worker) startExecution(runID string, position api.Position) {
+	ctx, revoke := context.WithCancel(w.reporting)
+	if _, isRunning := w.revokers.LoadOrStore(runID, revoke); isRunning {
+		revoke()
+		return
+	}
+	w.executions.Go(func() {
+		defer w.revokers.Delete(runID)
+		defer revoke()
+		run := &execution{worker: w, runID: runID, revoke: revoke}
+		if err := run.executeRun(ctx, position); err != nil && ctx.Err() == nil {
+			slog.Warn("the run's result was not recorded", "run", runID, "error", err)
+		}
+	})
+}
+
+func (w *worker) appendBatch(ctx context.Context, batch *model.Batch) ([]api.AppendResult, error) {
+	return retryCall(ctx, func() ([]api.AppendResult, error) { return w.Store.Append(ctx, batch.Appends()...) })
+}
+
+// retryCall repeats an idempotent call until the store gives a final answer or ctx is done.
+func retryCall[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	for attempt := 1; ; attempt++ {
+		result, err := call()
+		code := api.CodeOf(err)
+		if !api.IsTransient(err) && code != api.CodeOutcomeUnknown && code != api.CodeDiskFull || notify.Sleep(ctx, storeRetryDelay) != nil {
+			return result, err
+		}
+		if attempt == 1 {
+			slog.Warn("waiting for the store", "error", err)
+		}
+	}
+}
