@@ -31,7 +31,7 @@ type EventStreamer interface {
 
 // SubscribeEvents yields the events after request.After, then live events,
 // without a gap or repetition. It retries transient errors. Its last item is a
-// permanent error or the error of ctx.
+// permanent error or the cause of ctx.
 func SubscribeEvents(ctx context.Context, store Store, request ReadEventsRequest) iter.Seq2[Event, error] {
 	request.Wait = true
 	return ReplayEvents(ctx, store, request)
@@ -77,10 +77,9 @@ func streamEvents(ctx context.Context, store Store, request ReadEventsRequest) i
 			if !yield(page, err) || err != nil {
 				return
 			}
-			// Live events are committed and arrive in order, so they need no majority round trip.
-			request.After, request.Stale = page.Cursor, request.Stale || page.End
+			request.After = page.Cursor
 		}
-		yield(EventPage{}, ctx.Err())
+		yield(EventPage{}, context.Cause(ctx))
 	}
 }
 
@@ -117,7 +116,7 @@ func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest
 				return
 			}
 		}
-		yield(StreamPage{}, ctx.Err())
+		yield(StreamPage{}, context.Cause(ctx))
 	}
 }
 
@@ -131,20 +130,21 @@ func (r *ReadStreamRequest) advance(page StreamPage) bool {
 		r.From = lastRead - 1
 		return lastRead > 0
 	}
-	r.From, r.Stale = lastRead+1, r.Stale || lastRead == page.LastVersion
+	r.From = lastRead + 1
 	return lastRead < page.LastVersion || r.Wait && !page.Sealed
 }
 
 // awaitRetry returns the error that ends a read, or nil after a backoff that doubles delay.
 func awaitRetry(ctx context.Context, err error, follows bool, delay *time.Duration) error {
 	if ctx.Err() != nil {
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
 	if !follows || !IsTransient(err) {
 		return err
 	}
 	*delay = min(max(2**delay, minSubscribeDelay), maxSubscribeDelay)
-	return notify.Sleep(ctx, *delay)
+	_ = notify.Sleep(ctx, *delay)
+	return context.Cause(ctx)
 }
 
 func flattenPages[Page any](pages iter.Seq2[Page, error], extractEvents func(Page) []Event) iter.Seq2[Event, error] {

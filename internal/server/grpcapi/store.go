@@ -39,12 +39,12 @@ func (s storeServer) ReadEvents(ctx context.Context, request *pb.ReadEventsReque
 }
 
 func (s storeServer) SubscribeStream(request *pb.ReadStreamRequest, stream pb.Store_SubscribeStreamServer) error {
-	return sendPages(api.ReadStreamPages(stream.Context(), s.backend, wire.FromReadStreamRequest(request)), wire.ToStreamPage, stream.Send)
+	return sendPages(service.ReadStreamPages(stream.Context(), s.backend, wire.FromReadStreamRequest(request)), wire.ToStreamPage, stream.Send)
 }
 
 func (s storeServer) SubscribeEvents(request *pb.ReadEventsRequest, stream pb.Store_SubscribeEventsServer) error {
 	pages := wire.Prefetch(stream.Context(), func(ctx context.Context) iter.Seq2[api.EventPage, error] {
-		return api.ReplayPages(ctx, s.backend, wire.FromReadEventsRequest(request))
+		return service.ReplayPages(ctx, s.backend, wire.FromReadEventsRequest(request))
 	})
 	return sendPages(pages, wire.ToEventPage, stream.Send)
 }

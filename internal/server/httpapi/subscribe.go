@@ -16,6 +16,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/eventjson"
 	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/server/service"
 )
 
 // keepaliveInterval separates the comments that keep proxies from closing an idle subscription.
@@ -61,7 +62,7 @@ func (h *handler) subscribeToStream(writer http.ResponseWriter, request *http.Re
 		return nil
 	}
 	selection.Wait = true
-	sendPages(request.Context(), writer, api.ReadStreamPages(request.Context(), h.backend, selection),
+	sendPages(request.Context(), writer, service.ReadStreamPages(request.Context(), h.backend, selection),
 		func(page api.StreamPage) []api.Event { return page.Events },
 		func(event *api.Event) uint64 { return uint64(event.Version) })
 	return nil
@@ -76,7 +77,7 @@ func (h *handler) subscribeToEvents(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	selection.Wait = true
-	sendPages(request.Context(), writer, api.ReplayPages(request.Context(), h.backend, selection),
+	sendPages(request.Context(), writer, service.ReplayPages(request.Context(), h.backend, selection),
 		func(page api.EventPage) []api.Event { return page.Events },
 		func(event *api.Event) uint64 { return uint64(event.Cursor) })
 	return nil
