@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/wire"
@@ -12,11 +13,16 @@ import (
 // maxPooledRequestBytes bounds the request of an appendCall that is kept for reuse.
 const maxPooledRequestBytes = 256 << 10
 
-// appendCall is an encoded append. Each attempt gets exactly one outcome.
+// appendCall is an encoded append. Each attempt gets one outcome, and one before
+// it if its context ends, after which the call is not used again.
 type appendCall struct {
-	encoder  wire.AppendEncoder
 	request  wire.Encoded
 	outcomes chan appendOutcome
+	// ctx is nil once the caller has been released.
+	ctx context.Context
+	// older links the queue of an appendStream, and queuedBytes sums the requests up to this one.
+	older       *appendCall
+	queuedBytes atomic.Int64
 }
 
 type appendOutcome struct {
@@ -24,7 +30,7 @@ type appendOutcome struct {
 	err     error
 }
 
-var appendCallPool = sync.Pool{New: func() any { return &appendCall{outcomes: make(chan appendOutcome, 1)} }}
+var appendCallPool = sync.Pool{New: func() any { return &appendCall{outcomes: make(chan appendOutcome, 2)} }}
 
 // Append implements api.Store. It retries transient errors and unknown outcomes
 // with the same event IDs, so a result can have Duplicate set although the
@@ -37,7 +43,7 @@ func (c *Client) Append(ctx context.Context, appends ...api.StreamAppend) ([]api
 		return nil, err
 	}
 	call := appendCallPool.Get().(*appendCall)
-	if call.request, err = call.encoder.Encode(appends); err != nil {
+	if call.request, err = wire.EncodeAppend(call.request, appends); err != nil {
 		return nil, api.AsError(err, api.CodeInvalidArgument)
 	}
 	retry := retrier{client: c, kind: idempotentWrite}
@@ -48,8 +54,8 @@ func (c *Client) Append(ctx context.Context, appends ...api.StreamAppend) ([]api
 			results, err = session.getAppendStream().attempt(ctx, call)
 		}
 		if err == nil {
-			// After an error, an abandoned attempt could still send to call.outcomes.
-			if len(call.request) <= maxPooledRequestBytes {
+			// After a failed attempt, the sender of that stream could still read call.request.
+			if retry.failedAt.IsZero() && len(call.request) <= maxPooledRequestBytes {
 				appendCallPool.Put(call)
 			}
 			return nameResults(results, appends)

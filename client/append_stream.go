@@ -2,7 +2,11 @@ package client
 
 import (
 	"context"
+	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
@@ -14,119 +18,163 @@ const (
 	maxBatchBytes = 64 << 10
 	// maxQueuedBytes bounds the requests that wait to be sent.
 	maxQueuedBytes = 64 << 20
-	// maxRetainedQueueBytes bounds the capacity that an empty queue keeps.
-	maxRetainedQueueBytes = 4 << 20
+	// cancellationCheckInterval bounds how long Append outlasts its context.
+	cancellationCheckInterval = 20 * time.Millisecond
 )
 
 // A nested message takes at least 2 bytes, so a batch is within the node's limit.
 const _ = uint(wire.MaxNestedMessages - maxBatchBytes/2)
 
-// appendStream multiplexes appends over one gRPC stream. Callers copy their
-// encoded requests into a queue. The sender transmits whatever was queued during
-// its previous send, so a lone append is not delayed and concurrent appends share
-// messages. The receiver matches outcomes to calls by sequence number.
+// closedQueue is the head of the queue of a stream that has ended.
+var closedQueue = new(appendCall)
+
+// appendStream multiplexes appends over one gRPC stream. Callers push their
+// encoded requests onto a lock-free list. The sender takes whatever was pushed
+// during its previous send, so a lone append is not delayed and concurrent appends
+// share messages. The receiver matches outcomes to calls by sequence number.
+//
+// Callers do not select on their contexts: goroutines that share a context would
+// contend for the lock of its channel. A timer checks the contexts instead.
 type appendStream struct {
 	session *session
 	// queueReady is signaled when queue becomes non-empty.
 	queueReady chan struct{}
+	// queue is the newest call that has not been sent, nil or closedQueue.
+	queue            atomic.Pointer[appendCall]
+	isCheckScheduled atomic.Bool
 
 	mutex        sync.Mutex
-	queue        requestQueue
-	calls        map[uint64]*appendCall
+	sentCalls    map[uint64]*appendCall
 	nextSequence uint64
-	// sentSequence is the first request that cannot have reached the node.
-	sentSequence uint64
-	// refusal is set once the stream has ended.
+	// refusal is set once, before queue becomes closedQueue.
 	refusal *api.Error
 }
 
-// requestQueue holds concatenated requests and the offsets at which messages start.
-type requestQueue struct {
-	data         []byte
-	batchOffsets []int
-}
-
-func (q *requestQueue) add(request wire.Encoded) {
-	if len(q.data) == 0 || len(q.data)+len(request)-q.batchOffsets[len(q.batchOffsets)-1] > maxBatchBytes {
-		q.batchOffsets = append(q.batchOffsets, len(q.data))
-	}
-	q.data = append(q.data, request...)
-}
-
-// flush sends the messages and empties the queue.
-func (q *requestQueue) flush(stream pb.Store_AppendStreamClient) error {
-	offsets := append(q.batchOffsets, len(q.data))
-	for index, end := range offsets[1:] {
-		if err := stream.SendMsg(wire.Encoded(q.data[offsets[index]:end])); err != nil {
-			return err
-		}
-	}
-	q.data, q.batchOffsets = q.data[:0], offsets[:0]
-	if cap(q.data) > maxRetainedQueueBytes {
-		q.data = nil
-	}
-	return nil
-}
-
 func startAppendStream(session *session) *appendStream {
-	s := &appendStream{session: session, queueReady: make(chan struct{}, 1), calls: map[uint64]*appendCall{}}
+	s := &appendStream{session: session, queueReady: make(chan struct{}, 1), sentCalls: map[uint64]*appendCall{}}
 	go func() { s.failCalls(s.receiveOutcomes()) }()
 	return s
 }
 
-// attempt sends call once and waits for its outcome.
+// attempt sends call once and waits for its outcome. If ctx ends first, the stream keeps call.
 func (s *appendStream) attempt(ctx context.Context, call *appendCall) ([]api.AppendResult, error) {
+	call.ctx = ctx
 	if err := s.enqueue(call); err != nil {
 		return nil, err
 	}
-	select {
-	case outcome := <-call.outcomes:
-		return outcome.results, outcome.err
-	case <-ctx.Done():
-		return nil, api.Errorf(api.CodeOutcomeUnknown, "no answer from %s", s.session.node.address)
+	s.scheduleCancellationCheck()
+	outcome := <-call.outcomes
+	return outcome.results, outcome.err
+}
+
+func (s *appendStream) scheduleCancellationCheck() {
+	if !s.isCheckScheduled.Load() && s.isCheckScheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(cancellationCheckInterval, s.releaseCanceledCalls)
+	}
+}
+
+// releaseCanceledCalls gives an unknown outcome to the calls whose context has ended.
+func (s *appendStream) releaseCanceledCalls() {
+	s.isCheckScheduled.Store(false)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasWaitingCalls := false
+	check := func(call *appendCall) {
+		if call.ctx != nil && call.ctx.Err() != nil {
+			call.ctx = nil
+			call.outcomes <- appendOutcome{err: api.Errorf(api.CodeOutcomeUnknown, "no answer from %s", s.session.node.address)}
+		} else if call.ctx != nil {
+			hasWaitingCalls = true
+		}
+	}
+	for call := s.queue.Load(); call != nil; call = call.older {
+		check(call)
+	}
+	for _, call := range s.sentCalls {
+		check(call)
+	}
+	if hasWaitingCalls {
+		s.scheduleCancellationCheck()
 	}
 }
 
 func (s *appendStream) enqueue(call *appendCall) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.refusal != nil {
-		return s.refusal
+	for {
+		newest, queuedBytes := s.queue.Load(), int64(0)
+		if newest == closedQueue {
+			return s.refusal
+		}
+		if newest != nil {
+			queuedBytes = newest.queuedBytes.Load()
+		}
+		if queuedBytes > maxQueuedBytes {
+			return api.Errorf(api.CodeOverloaded, "%d bytes of appends already wait to be sent to %s", queuedBytes, s.session.node.address)
+		}
+		call.older = newest
+		call.queuedBytes.Store(queuedBytes + int64(len(call.request)))
+		if !s.queue.CompareAndSwap(newest, call) {
+			continue
+		}
+		if newest == nil {
+			// This never blocks: the queue becomes nil only after the previous signal was received.
+			s.queueReady <- struct{}{}
+		}
+		return nil
 	}
-	if len(s.queue.data) > maxQueuedBytes {
-		return api.Errorf(api.CodeOverloaded, "%d bytes of appends already wait to be sent to %s", len(s.queue.data), s.session.node.address)
+}
+
+// takeQueue replaces the queue with head and appends its calls to the empty slice calls, oldest first.
+func (s *appendStream) takeQueue(head *appendCall, calls []*appendCall) []*appendCall {
+	for call := s.queue.Swap(head); call != nil; {
+		calls = append(calls, call)
+		call.older, call = nil, call.older
 	}
-	if len(s.queue.data) == 0 {
-		// This never blocks: the queue is emptied only after the previous signal was received.
-		s.queueReady <- struct{}{}
-	}
-	s.queue.add(call.request)
-	s.calls[s.nextSequence] = call
-	s.nextSequence++
-	return nil
+	slices.Reverse(calls)
+	return calls
 }
 
 // sendRequests leaves errors to the receiver, which gets the stream's status.
 func (s *appendStream) sendRequests(stream pb.Store_AppendStreamClient) {
-	var queue requestQueue
+	var calls []*appendCall
+	var batch wire.Encoded
 	for {
 		select {
 		case <-s.queueReady:
 		case <-s.session.ctx.Done():
 			return
 		}
-		if !s.swapQueue(&queue) || queue.flush(stream) != nil {
-			return
+		if len(calls) > 1 {
+			// Under load, let the callers that are already runnable join this batch.
+			runtime.Gosched()
 		}
+		calls = s.registerQueuedCalls(calls[:0])
+		for index, call := range calls {
+			batch = append(batch, call.request...)
+			if index+1 < len(calls) && len(batch)+len(calls[index+1].request) <= maxBatchBytes {
+				continue
+			}
+			if stream.SendMsg(batch) != nil {
+				return
+			}
+			batch = batch[:0]
+		}
+		clear(calls)
 	}
 }
 
-// swapQueue exchanges empty with the queued requests, unless they have been refused.
-func (s *appendStream) swapQueue(empty *requestQueue) bool {
+// registerQueuedCalls numbers the queued calls, which from then on may have reached the node.
+func (s *appendStream) registerQueuedCalls(calls []*appendCall) []*appendCall {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	*empty, s.queue, s.sentSequence = s.queue, *empty, s.nextSequence
-	return s.refusal == nil
+	if s.refusal != nil {
+		return nil
+	}
+	calls = s.takeQueue(nil, calls)
+	for _, call := range calls {
+		s.sentCalls[s.nextSequence] = call
+		s.nextSequence++
+	}
+	return calls
 }
 
 // receiveOutcomes opens the stream and returns the error that ends it.
@@ -159,8 +207,8 @@ func (s *appendStream) takeCalls(batch *pb.AppendOutcomeBatch, calls []*appendCa
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, outcome := range batch.Outcomes {
-		calls = append(calls, s.calls[outcome.Sequence])
-		delete(s.calls, outcome.Sequence)
+		calls = append(calls, s.sentCalls[outcome.Sequence])
+		delete(s.sentCalls, outcome.Sequence)
 	}
 	return calls
 }
@@ -168,16 +216,15 @@ func (s *appendStream) takeCalls(batch *pb.AppendOutcomeBatch, calls []*appendCa
 // failCalls ends the session and the unanswered calls after the stream ended with err.
 func (s *appendStream) failCalls(err error) {
 	s.session.cancel()
-	unknownOutcome := s.session.describeFailure(api.CodeOutcomeUnknown, err)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.refusal = s.session.classifyError(err, readCall)
-	for sequence, call := range s.calls {
-		if sequence < s.sentSequence {
-			call.outcomes <- appendOutcome{err: unknownOutcome}
-		} else {
-			call.outcomes <- appendOutcome{err: s.refusal}
-		}
+	for _, call := range s.takeQueue(closedQueue, nil) {
+		call.outcomes <- appendOutcome{err: s.refusal}
 	}
-	s.calls = nil
+	unknownOutcome := s.session.describeFailure(api.CodeOutcomeUnknown, err)
+	for _, call := range s.sentCalls {
+		call.outcomes <- appendOutcome{err: unknownOutcome}
+	}
+	s.sentCalls = nil
 }

@@ -68,17 +68,13 @@ func resizeMessages[T any](messages []*T, count int) []*T {
 	return messages
 }
 
-// AppendEncoder encodes append requests. It reuses its memory between calls.
-type AppendEncoder struct {
-	batch  pb.AppendBatch
-	buffer []byte
-}
-
-// Encode returns an AppendBatch with one request, valid until the next call.
-// Concatenated batches are a valid batch.
-func (e *AppendEncoder) Encode(appends []api.StreamAppend) (Encoded, error) {
-	e.batch.Requests = resizeMessages(e.batch.Requests, 1)
-	request := e.batch.Requests[0]
+// EncodeAppend returns an AppendBatch with one request, reusing the memory of
+// buffer. Concatenated batches are a valid batch.
+func EncodeAppend(buffer Encoded, appends []api.StreamAppend) (Encoded, error) {
+	batch := pb.AppendBatchFromVTPool()
+	defer batch.ReturnToVTPool()
+	batch.Requests = resizeMessages(batch.Requests, 1)
+	request := batch.Requests[0]
 	request.Appends = resizeMessages(request.Appends, len(appends))
 	for partIndex, part := range request.Appends {
 		source := &appends[partIndex]
@@ -91,10 +87,10 @@ func (e *AppendEncoder) Encode(appends []api.StreamAppend) (Encoded, error) {
 			message.Binary, message.Seal = event.Binary, event.Seal
 		}
 	}
-	size := e.batch.SizeVT()
-	e.buffer = slices.Grow(e.buffer[:0], size)[:size]
-	_, err := e.batch.MarshalToSizedBufferVT(e.buffer)
-	return e.buffer, err
+	size := batch.SizeVT()
+	buffer = slices.Grow(buffer[:0], size)[:size]
+	_, err := batch.MarshalToSizedBufferVT(buffer)
+	return buffer, err
 }
 
 func toExpectation(version api.Version) (pb.Expectation, int64) {
