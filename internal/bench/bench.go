@@ -125,19 +125,17 @@ func (r *run) startFleet(options fleet.Options) (local *fleet.Fleet, err error) 
 	}
 	r.addCleanup(func() { local.Close(0) })
 	r.ReportProgress("starting %d nodes in %s", len(local.Nodes()), local.Directory())
-	r.watchForCrashes(local.Processes())
+	r.watchForCrashes(local.CheckCrashes)
 	ctx, cancel := context.WithTimeout(r.ctx, startTimeout)
 	defer cancel()
 	return local, local.Start(ctx)
 }
 
-// watchForCrashes fails the run if one of processes exits by itself.
-func (r *run) watchForCrashes(processes []*fleet.Process) {
+// watchForCrashes fails the run once checkCrashes returns an error.
+func (r *run) watchForCrashes(checkCrashes func() error) {
 	r.addCleanup(r.startPeriodicTask(time.Second, func(context.Context) {
-		for _, process := range processes {
-			if err := process.CheckCrash(); err != nil {
-				r.abort(fmt.Errorf("%w; its log ends with:\n%s", err, process.ReadLogExcerpt(40)))
-			}
+		if err := checkCrashes(); err != nil {
+			r.abort(err)
 		}
 	}))
 }

@@ -68,8 +68,9 @@ func killNode(node *fleet.Node, recordFault func(description string)) {
 	recordFault("killed " + node.Name)
 }
 
+// injectHQFaults leaves a headquarters on other machines to ServeHQNode.
 func (c *catchup) injectHQFaults(ctx context.Context, recordFault func(description string)) error {
-	if c.scenario.countHQFaults() == 0 {
+	if c.scenario.countHQFaults() == 0 || c.hq.local == nil {
 		return nil
 	}
 	leader, err := c.hq.local.WaitForLeader(ctx)

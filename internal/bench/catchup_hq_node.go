@@ -138,7 +138,7 @@ func startHQNode(r *run, options HQNodeOptions) (*fleet.Node, error) {
 		return nil, err
 	}
 	r.addCleanup(served.Kill)
-	r.watchForCrashes([]*fleet.Process{served.Process})
+	r.watchForCrashes(served.CheckCrash)
 	r.ReportProgress("starting %s in %s", served.Name, directory)
 	if err := served.Start(); err != nil || options.NodeNumber != 1 {
 		return served, err

@@ -83,8 +83,8 @@ func (n *Node) WaitForStatus(ctx context.Context, check func(api.Status) error) 
 	defer cancel(nil)
 	return Poll(ctx, func() error {
 		if err := n.CheckCrash(); err != nil {
-			cancel(err)
-			return fmt.Errorf("its log ends with:\n%s", n.ReadLogExcerpt(10))
+			cancel(nil)
+			return err
 		}
 		status, err := n.FetchStatus(ctx)
 		if err != nil {

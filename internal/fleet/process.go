@@ -22,8 +22,9 @@ import (
 
 const (
 	// stopTimeout is how long a process has between SIGTERM and SIGKILL.
-	stopTimeout     = 15 * time.Second
-	logExcerptBytes = 16 << 10
+	stopTimeout       = 15 * time.Second
+	logExcerptBytes   = 16 << 10
+	crashExcerptLines = 40
 )
 
 // Process is a node or a worker across its restarts. Methods are safe for concurrent use.
@@ -115,7 +116,7 @@ func (p *Process) recordExit(status error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.current.isExitExpected {
-		p.crash = fmt.Errorf("%s exited by itself (%w)", p.Name, status)
+		p.crash = fmt.Errorf("%s exited by itself (%w); its log ends with:\n%s", p.Name, status, p.ReadLogExcerpt(crashExcerptLines))
 		slog.Warn("process exited", "name", p.Name, "status", status, "log", p.LogPath)
 	}
 	p.current = nil

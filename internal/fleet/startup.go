@@ -12,12 +12,25 @@ import (
 
 // Start runs all nodes, founds the realms that have never been founded, and runs
 // the workers. It returns once every node has been ready and has seen each of
-// its links connected, or when a node exits by itself. The parameter ctx covers the start only.
+// its links connected, or when a process exits by itself. The parameter ctx covers the start only.
 func (f *Fleet) Start(ctx context.Context) error {
 	if err := f.startRealms(ctx, f.Realms()); err != nil {
 		return err
 	}
+	if err := f.CheckCrashes(); err != nil {
+		return err
+	}
 	f.isReady.Store(true)
+	return nil
+}
+
+// CheckCrashes returns the error of the first process whose latest run ended by itself.
+func (f *Fleet) CheckCrashes() error {
+	for _, process := range f.Processes() {
+		if err := process.CheckCrash(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -2,9 +2,11 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
@@ -35,6 +37,7 @@ func (w *Writer) Fill(ctx context.Context, history History) error {
 	batchEvents := int64(min(history.BatchEvents, api.MaxAppendBytes/2/payloadBytes))
 	windowEvents := int64(min(fillWindowEvents, fillWindowBytes/payloadBytes))
 	firstMeasuredAt := time.Now().Add(-time.Duration(history.EventCount) * historyEventInterval)
+	sequenceName := fmt.Sprint(w.Ledger.namePrefix, w.sessionCount.Add(1))
 	var claimedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for range max(min(windowEvents, history.EventCount)/batchEvents, 2) {
@@ -46,6 +49,8 @@ func (w *Writer) Fill(ctx context.Context, history History) error {
 				if first >= history.EventCount {
 					return nil
 				}
+				// The content of a batch does not depend on which session claims it.
+				session.selectSequence(xxh3.HashStringSeed(sequenceName, uint64(first)))
 				session.resetRequest()
 				clear(partIndexes)
 				for number := first; number < min(first+batchEvents, history.EventCount); number++ {

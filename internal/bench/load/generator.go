@@ -49,15 +49,22 @@ func (w Workload) estimatePayloadBytes() int { return cmp.Or(w.PayloadBytes, sen
 // generator draws streams and events. It is not safe for concurrent use.
 type generator struct {
 	Workload
+	source rand.PCG
 	random *rand.Rand
 	// zipf is nil for a uniform distribution.
 	zipf *rand.Zipf
 }
 
 func newGenerator(description Workload, sequence uint64) *generator {
-	random := rand.New(rand.NewPCG(description.Seed, sequence))
-	return &generator{Workload: description, random: random, zipf: rand.NewZipf(random, description.Skew, 1, uint64(description.StreamCount-1))}
+	g := &generator{Workload: description}
+	g.selectSequence(sequence)
+	g.random = rand.New(&g.source)
+	g.zipf = rand.NewZipf(g.random, description.Skew, 1, uint64(description.StreamCount-1))
+	return g
 }
+
+// selectSequence restarts the generator at one of the independent sequences of its seed.
+func (g *generator) selectSequence(sequence uint64) { g.source.Seed(g.Seed, sequence) }
 
 func (g *generator) drawStreamIndex() int {
 	if g.zipf == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -97,6 +98,18 @@ func TestFillAppendsTheRequestedEventsToEveryStream(t *testing.T) {
 	require.EqualValues(t, 205, eventCount)
 	require.Len(t, driver.counts, 200)
 	require.Len(t, driver.events[0].Data, 1000)
+}
+
+func TestSeedDeterminesTheEventsOfAFill(t *testing.T) {
+	listEventIDs := func(seed uint64) (ids []string) {
+		driver, _ := fillMemoryDriver(t, load.Workload{Seed: seed, StreamCount: 20, Skew: 1.1})
+		for _, event := range driver.events {
+			ids = append(ids, event.Stream+event.ID)
+		}
+		return ids
+	}
+	require.ElementsMatch(t, listEventIDs(1), listEventIDs(1))
+	require.NotContains(t, listEventIDs(1), listEventIDs(2)[0])
 }
 
 func TestEveryKindOfReadDetectsAWrongAnswer(t *testing.T) {
@@ -215,14 +228,28 @@ func TestOpenLoopKeepsSendingWhileTheStoreIsStalled(t *testing.T) {
 type discardingDriver struct{ load.Driver }
 
 func (discardingDriver) Append(_ context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
+	// A real client switches goroutines here.
+	runtime.Gosched()
 	results := make([]api.AppendResult, len(appends))
 	for index, part := range appends {
-		results[index].LastVersion = api.Version(len(part.Events) - 1)
+		results[index] = api.AppendResult{FirstVersion: part.ExpectedVersion + 1, LastVersion: part.ExpectedVersion + api.Version(len(part.Events))}
 	}
 	return results, nil
 }
 
-func BenchmarkGenerateAndRecordEvent(b *testing.B) {
+func BenchmarkClosedLoop(b *testing.B) {
+	ctx, abort := context.WithCancelCause(b.Context())
+	defer abort(nil)
+	writer := load.NewWriter("site", "", load.Workload{StreamCount: 50_000, Skew: 1.1}, discardingDriver{})
+	traffic := writer.StartClosedLoop(ctx, abort, 1024)
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	traffic.Stop()
+	b.ReportMetric(float64(writer.Ledger.CountEvents(""))/b.Elapsed().Seconds(), "appends/s")
+}
+
+func BenchmarkFill(b *testing.B) {
 	writer := load.NewWriter("site", "", load.Workload{StreamCount: 50_000, Skew: 1.1}, discardingDriver{})
 	b.ResetTimer()
 	require.NoError(b, writer.Fill(b.Context(), load.History{EventCount: int64(b.N), BatchEvents: 100}))
