@@ -76,7 +76,7 @@ func TestNumeralsMatchTheStandardLibrary(t *testing.T) {
 			expected := fmt.Sprintf("%0*d", width, number)
 			numeral, digitCount := parseNumeral([]byte(expected + ":9"))
 			require.Equal(t, len(expected), digitCount)
-			require.Equal(t, expected+expected, string(appendNumeral(appendPadded(nil, uint32(number), width), numeral)))
+			require.Equal(t, expected+expected, string(appendNumeral(appendNumeral(nil, uint32(number<<digitCountBits+width-1)), numeral)))
 		}
 	}
 }

@@ -12,13 +12,8 @@ import (
 const (
 	minTemplateValues     = 4
 	maxTemplateValueBytes = 2048
-	// maxSlotDigits is the longest number. A longer run of digits takes several slots.
-	maxSlotDigits = 8
 	// slotMarker stands for a slot in a template's key. It cannot occur elsewhere, because it is a digit.
 	slotMarker = '0'
-	// A numeral is a number shifted left by digitCountBits, plus its count of digits minus 1.
-	digitCountBits = 3
-	digitCountMask = 1<<digitCountBits - 1
 )
 
 // A slot starts with a byte: the width from 1 to maxSlotDigits to which its numbers are padded with zeros, or one of these.
@@ -40,46 +35,6 @@ type template struct {
 	literals [][]byte
 	// numerals has a row of slots for each value.
 	numerals []uint32
-}
-
-func isDigit(character byte) bool { return character-'0' <= 9 }
-
-// parseNumeral parses the leading digits of text, of which there may be none.
-func parseNumeral(text []byte) (numeral uint32, digitCount int) {
-	var word uint64
-	if len(text) >= maxSlotDigits {
-		word = binary.LittleEndian.Uint64(text)
-	} else {
-		for index, character := range text {
-			word |= uint64(character) << (8 * index)
-		}
-	}
-	// Each byte of word becomes its digit's value. A byte above 9 sets its high bit in nonDigits.
-	word ^= 0x3030303030303030
-	nonDigits := (word + 0x7676767676767676 | word) & 0x8080808080808080
-	digitCount = bits.TrailingZeros64(nonDigits) / 8
-	// Combine adjacent digits into groups of 2, 4 and 8.
-	word <<= 64 - 8*digitCount
-	word = (word*10 + word>>8) & 0x00ff00ff00ff00ff
-	word = (word*100 + word>>16) & 0x0000ffff0000ffff
-	return uint32(word*10000+word>>32)<<digitCountBits | uint32(digitCount-1), digitCount
-}
-
-// appendPadded appends number, which is below 10^8, with leading zeros up to width digits.
-func appendPadded(buffer []byte, number uint32, width int) []byte {
-	// Split into groups of 4, 2 and 1 digits, dividing all groups by one multiplication.
-	word := uint64(number/10000) | uint64(number%10000)<<32
-	high := word * 10486 >> 20 & 0x0000007f0000007f
-	word = high | (word-100*high)<<16
-	high = word * 103 >> 10 & 0x000f000f000f000f
-	word = high | (word-10*high)<<8
-	skippedDigits := min(bits.TrailingZeros64(word)/8, maxSlotDigits-width)
-	buffer = binary.LittleEndian.AppendUint64(buffer, (word|0x3030303030303030)>>(8*skippedDigits&63))
-	return buffer[:len(buffer)-skippedDigits]
-}
-
-func appendNumeral(buffer []byte, numeral uint32) []byte {
-	return appendPadded(buffer, numeral>>digitCountBits, int(numeral&digitCountMask)+1)
 }
 
 // addValue records the numerals of value if it matches t.
@@ -224,16 +179,21 @@ func removeDigitCounts(numerals []uint32) byte {
 	return byte(width)
 }
 
+// shortLiteralBytes is the length that is copied without a function call.
+const shortLiteralBytes = 32
+
 type decodedSlot struct {
-	literal []byte
-	width   int
-	numbers [blockEvents]uint32
+	literalPrefix [shortLiteralBytes]byte
+	literal       []byte
+	width         int
+	numbers       [blockEvents]uint32
 }
 
 type templateDecoder struct {
-	members memberList
-	slots   []decodedSlot
-	suffix  []byte
+	members       memberList
+	slots         []decodedSlot
+	suffix        []byte
+	maxValueBytes int
 }
 
 // readSlots reads what appendSlots wrote. It limits the size of each value.
@@ -246,24 +206,36 @@ func (d *templateDecoder) readSlots(reader *codec.Reader) {
 			literal, width = nil, slotsEnd
 		}
 		if width == slotsEnd {
-			d.suffix = literal
+			d.suffix, d.maxValueBytes = literal, minValueBytes+maxSlotDigits*len(d.slots)
 			return
 		}
 		d.slots = slices.Grow(d.slots, 1)[:len(d.slots)+1]
 		slot := &d.slots[len(d.slots)-1]
 		slot.literal, slot.width = literal, width
+		copy(slot.literalPrefix[:], literal)
 		readNumbers(reader, slot.numbers[:len(d.members.indexes)], d.members.predecessors)
 	}
 }
 
 func (d *templateDecoder) appendValue(buffer []byte, member int) []byte {
+	end := len(buffer)
+	buffer = slices.Grow(buffer, d.maxValueBytes+shortLiteralBytes)
+	buffer = buffer[:cap(buffer)]
 	for index := range d.slots {
 		slot := &d.slots[index]
-		if buffer = append(buffer, slot.literal...); slot.width == slotNumerals {
-			buffer = appendNumeral(buffer, slot.numbers[member])
-		} else {
-			buffer = appendPadded(buffer, slot.numbers[member], slot.width)
+		prefix := slot.literalPrefix
+		*(*[shortLiteralBytes]byte)(buffer[end:]) = prefix
+		if len(slot.literal) > shortLiteralBytes {
+			copy(buffer[end:], slot.literal)
 		}
+		end += len(slot.literal)
+		number, width := slot.numbers[member], slot.width
+		if width == slotNumerals {
+			number, width = splitNumeral(number)
+		}
+		text, digitCount := formatNumber(number, width)
+		binary.LittleEndian.PutUint64(buffer[end:], text)
+		end += digitCount
 	}
-	return append(buffer, d.suffix...)
+	return append(buffer[:end], d.suffix...)
 }
