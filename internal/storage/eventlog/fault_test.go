@@ -40,6 +40,15 @@ func countOperations(fs *vfs.Memory) map[vfs.Operation]int {
 	return counts
 }
 
+func runBeforeEachChange(fs *vfs.Memory, run func()) {
+	fs.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation != vfs.OperationRead {
+			run()
+		}
+		return nil
+	})
+}
+
 func TestCrashAtEveryOperationKeepsADurablePrefix(t *testing.T) {
 	t.Parallel()
 	fs, random := vfs.NewMemory(), rand.New(rand.NewPCG(1, 2))
@@ -51,18 +60,13 @@ func TestCrashAtEveryOperationKeepsADurablePrefix(t *testing.T) {
 		eventlogtest.RequireEvents(t, log, slices.Clip(events)[:log.End()])
 		require.Empty(t, eventlogtest.FindDamage(t, log))
 	}
-	fs.SetHook(func(vfs.Operation, string) error {
+	runBeforeEachChange(fs, func() {
 		requireRecovery(fs.Crash(nil))
+		// Recovery itself may crash at each of its operations too.
 		for _, image := range []*vfs.Memory{fs.Clone(), fs.Crash(random), fs.Crash(random)} {
-			image.SetHook(func(operation vfs.Operation, _ string) error {
-				if operation != vfs.OperationRead {
-					requireRecovery(image.Crash(random))
-				}
-				return nil
-			})
+			runBeforeEachChange(image, func() { requireRecovery(image.Crash(random)) })
 			requireRecovery(image)
 		}
-		return nil
 	})
 	log := eventlogtest.OpenLog(t, fs)
 	for round, truncateAfter := range []api.Position{2090, 1536, 700, 0} {

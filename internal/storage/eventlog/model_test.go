@@ -136,6 +136,11 @@ func (m *logModel) ReadSubset(t *rapid.T) {
 		offset += count
 	}
 	require.Equal(t, expected, actual)
+	if len(positions) > 0 {
+		block, err := m.log.ReadBlock(positions[0], eventlog.AllColumns)
+		require.NoError(t, err)
+		require.Equal(t, m.events[block.Last()-1], block.Event(block.Len()-1))
+	}
 }
 
 func (m *logModel) Check(t *rapid.T) {

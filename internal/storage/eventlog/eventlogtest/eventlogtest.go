@@ -2,9 +2,9 @@
 package eventlogtest
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -73,16 +73,22 @@ func openFilledLog(t require.TestingT, fs vfs.FS, directory string, segmentBytes
 func RequireEvents(t require.TestingT, log *eventlog.Log, expected []api.Event) {
 	require.EqualValues(t, len(expected), log.End())
 	for position := api.Position(1); position <= log.End(); {
-		block, err := log.ReadBlock(position, eventlog.AllColumns)
-		require.NoError(t, err)
-		require.Equal(t, position, block.First())
-		for index := range block.Len() {
-			if actual := block.Event(index); !reflect.DeepEqual(&expected[position-1], &actual) {
-				require.Equal(t, expected[position-1], actual)
+		require.NoError(t, log.VisitBlock(position, eventlog.AllColumns, func(block *eventlog.Block) {
+			for index := range block.Len() {
+				if actual := block.Event(index); !equalEvents(&expected[position-1], &actual) {
+					require.Equal(t, expected[position-1], actual)
+				}
+				position++
 			}
-			position++
-		}
+		}))
 	}
+}
+
+// equalEvents avoids reflection, which dominates the tests' time under the race detector.
+func equalEvents(a, b *api.Event) bool {
+	return a.Position == b.Position && a.Stream == b.Stream && a.Version == b.Version && a.Time.Equal(b.Time) &&
+		a.ID == b.ID && a.Type == b.Type && bytes.Equal(a.Data, b.Data) && bytes.Equal(a.Metadata, b.Metadata) &&
+		a.Binary == b.Binary && a.Seal == b.Seal && a.EndsAppend == b.EndsAppend
 }
 
 // ListFiles returns the sorted paths of the log's files whose names end with suffix.
