@@ -82,7 +82,9 @@ func (f *forwarder) routeRequest(ctx context.Context, request plan.ForwardReques
 	var refusals plan.Refusals
 	for _, route := range routes {
 		request.Link = route.LinkID
-		if response := f.sendRequest(ctx, route.Node, request); response.Error == nil || !refusals.Add(response.Error) {
+		response := f.sendRequest(ctx, route.Node, request)
+		ownerAnswered := response.Error == nil || route.Realm == owner && response.Error.Code != api.CodeOwnerUnreachable
+		if ownerAnswered || !refusals.Add(response.Error) {
 			return response
 		}
 	}

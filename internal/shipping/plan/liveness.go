@@ -19,6 +19,7 @@ const (
 	LivenessInterval = 250 * time.Millisecond
 	probeDelay       = 400 * time.Millisecond
 	suspicionDelay   = 700 * time.Millisecond
+	pingBytes        = 12
 	// acknowledgedBytes is more than a ping and its answer, which must not be acknowledged in turn.
 	acknowledgedBytes = 1024
 )
@@ -45,8 +46,8 @@ type Verdict struct {
 //
 // A timeout that is safe on a congested link is too long to resume quickly after
 // a NAT has dropped the connections. So the dialing end also suspects the link
-// when it has sent something and neither connection has answered for two round
-// trips. Suspicion only starts new dials. If one completes while the link is
+// when it has sent something and neither connection has answered a probe
+// in time. Suspicion only starts new dials. If one completes while the link is
 // still silent, the path works and the old connections do not. To keep a slow
 // upload from looking silent, the accepting end acknowledges data with a ping.
 type Liveness struct {
@@ -92,19 +93,21 @@ func (l *Liveness) Step(now time.Time, traffic [ConnectionCount]Traffic) (verdic
 			verdict.Ping[ControlConnection] = true
 		}
 	case !l.probedAt.IsZero():
-		verdict.Suspect = now.Sub(l.probedAt) >= suspicionDelay+l.roundTrip
-	case !l.unansweredSince.IsZero() && now.Sub(l.unansweredSince) >= max(probeDelay, l.roundTrip):
+		verdict.Suspect = now.Sub(l.probedAt) >= suspicionDelay+l.roundTrip/2
+	case !l.unansweredSince.IsZero() && now.Sub(l.unansweredSince) >= probeDelay:
 		l.probedAt, verdict.Ping = now, [ConnectionCount]bool{true, true}
 	}
 	return verdict
 }
 
 func (l *Liveness) recordTraffic(now time.Time, traffic [ConnectionCount]Traffic) {
-	var sent, received bool
+	var sentBytes uint64
+	var received bool
 	for index, counts := range traffic {
 		connection := &l.connections[index]
 		if counts.Sent != connection.Sent {
-			connection.sentAt, sent = now, true
+			connection.sentAt = now
+			sentBytes += counts.Sent - connection.Sent
 		}
 		if counts.Received != connection.Received {
 			connection.receivedAt, received = now, true
@@ -112,12 +115,14 @@ func (l *Liveness) recordTraffic(now time.Time, traffic [ConnectionCount]Traffic
 		}
 		connection.Traffic = counts
 	}
-	if sent {
+	if sentBytes > 0 {
 		l.unacknowledgedBytes = 0
 	}
 	if received {
 		l.unansweredSince, l.probedAt = time.Time{}, time.Time{}
-	} else if sent && l.unansweredSince.IsZero() {
+	}
+	// Data may have been sent after what was received in the same interval.
+	if l.unansweredSince.IsZero() && (sentBytes > ConnectionCount*pingBytes || sentBytes > 0 && !received) {
 		l.unansweredSince = now
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const pingBytes = 12
-
 // linkModel connects the dialing end, index 0, to the accepting end without delay.
 type linkModel struct {
 	ends    [2]*Liveness
@@ -93,4 +91,13 @@ func TestSlowUploadThatDelaysEveryPingIsNotSuspected(t *testing.T) {
 	}
 	require.Zero(t, model.suspectAt)
 	require.Zero(t, model.failAt)
+}
+
+func TestDataSentJustAfterTheLastAnswerIsProbed(t *testing.T) {
+	model := newLinkModel()
+	model.sendBytes(1, ControlConnection, pingBytes)
+	model.dropped = [2]bool{true, true}
+	model.sendBytes(0, BulkConnection, 300)
+	model.advanceTime(2 * time.Second)
+	require.NotZero(t, model.suspectAt[0])
 }
