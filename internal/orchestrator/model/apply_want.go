@@ -62,7 +62,8 @@ func (s *State) applyWantEvent(id string, event api.Event) error {
 
 // indexWant adds want to its target and its parent. Wants are indexed in creation order.
 func (s *State) indexWant(want *Want) {
-	if parent := want.Parent(); parent != "" && !want.CancelRequested {
+	isReported := want.CancelRequested || want.Outcome != nil && want.Outcome.State == api.WantSatisfied
+	if parent := want.Parent(); parent != "" && !isReported {
 		if s.inputWants[parent] == nil {
 			s.inputWants[parent] = make(map[string]*Want)
 		}
@@ -85,6 +86,10 @@ func (s *State) detachWant(want *Want) {
 func (s *State) decideWant(want *Want, outcome WantOutcome) {
 	want.Outcome = &outcome
 	s.notify(KindWant, want.ID)
+	// The parent must compete in the same round for the slot that its last input has freed.
+	if outcome.State == api.WantSatisfied {
+		s.reportToParent(want, outcome)
+	}
 }
 
 // decideTarget gives outcome to every want of a partition.

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/signal"
 	"syscall"
@@ -51,6 +52,8 @@ func superviseJobs() error {
 	if err = errors.Join(err, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)); err != nil {
 		return err
 	}
+	// Jobs do not get the descriptors that the caller inherited. Kernels before 5.11 lack this flag.
+	_ = unix.CloseRange(socketDescriptor, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)
 	// These signals are handled and not ignored, because jobs would inherit ignoring them.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGTERM, unix.SIGINT, unix.SIGHUP)
 	childExited, requests := make(chan os.Signal, 1), make(chan request)

@@ -1,0 +1,139 @@
+// Package buildtest has the store, the log checker and the jobs that tests of builds share.
+package buildtest
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus/core"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// Store is an api.Store on the production state machine, in memory and without
+// consensus. It starts no goroutine, so it works with testing/synctest.
+type Store struct {
+	Realm string
+	// Now gives the commit times.
+	Now func() time.Time
+
+	machine     *machine.Machine
+	changed     notify.Broadcaster
+	interceptor atomic.Pointer[Interceptor]
+	mutex       sync.Mutex
+	index       core.RaftIndex
+	status      api.Status
+}
+
+// Interceptor replaces Append. It may call commit at any time, or never.
+type Interceptor func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error)
+
+// NewStore returns the store of a new realm.
+func NewStore(t testing.TB, realm string, now func() time.Time) *Store {
+	stateMachine, err := machine.Open(machine.Config{FS: vfs.NewMemory(), Directory: "/store", Realm: realm})
+	require.NoError(t, err)
+	require.NoError(t, stateMachine.Restore(nil))
+	require.NoError(t, stateMachine.Apply([]core.Entry{{Index: 1, Time: now(), RealmID: realm}}))
+	return &Store{Realm: realm, Now: now, machine: stateMachine, index: 1, status: api.Status{Realm: realm}}
+}
+
+// Intercept sets the interceptor of later appends; nil removes it.
+func (s *Store) Intercept(interceptor Interceptor) { s.interceptor.Store(&interceptor) }
+
+// RefuseAppends is the Interceptor of a realm without a majority.
+func RefuseAppends([]api.StreamAppend, func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+	return nil, api.Errorf(api.CodeUnavailable, "injected outage")
+}
+
+func (s *Store) applyCommand(command []byte) (results []api.AppendResult, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.changed.Broadcast()
+	s.index++
+	proposal := machine.NewProposal(command, func(applied []api.AppendResult, refusal error) { results, err = applied, refusal })
+	entry := core.Entry{Index: s.index, Time: s.Now(), RealmID: s.Realm, Commands: [][]byte{command}, Proposals: []core.Proposal{proposal}}
+	if applyErr := s.machine.Apply([]core.Entry{entry}); applyErr != nil {
+		panic(applyErr)
+	}
+	return results, err
+}
+
+// Append implements api.Store.
+func (s *Store) Append(_ context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
+	if err := machine.ValidateAppend(s.Realm, appends); err != nil {
+		return nil, err
+	}
+	commit := func() ([]api.AppendResult, error) { return s.applyCommand(machine.EncodeAppend(appends)) }
+	if interceptor := s.interceptor.Load(); interceptor != nil && *interceptor != nil {
+		return (*interceptor)(appends, commit)
+	}
+	return commit()
+}
+
+// ReadStream implements api.Store.
+func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (page api.StreamPage, err error) {
+	if s.changed.WaitUntil(ctx, func() bool {
+		page, err = s.machine.View().ReadStream(request)
+		return err != nil || !request.Wait || len(page.Events) > 0 || page.Sealed
+	}) != nil {
+		err = api.AsError(ctx.Err(), api.CodeUnavailable)
+	}
+	return page, err
+}
+
+// ReadEvents implements api.Store.
+func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (page api.EventPage, err error) {
+	if s.changed.WaitUntil(ctx, func() bool {
+		page, err = s.machine.View().ReadEvents(request)
+		return err != nil || !request.Wait || page.Cursor > request.After
+	}) != nil {
+		err = api.AsError(ctx.Err(), api.CodeUnavailable)
+	}
+	return page, err
+}
+
+// ListStreams implements api.Store.
+func (s *Store) ListStreams(_ context.Context, request api.ListStreamsRequest) (api.StreamList, error) {
+	return s.machine.View().ListStreams(request)
+}
+
+// Status implements api.Store.
+func (s *Store) Status(context.Context) (api.Status, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.status, nil
+}
+
+// AddMirror declares that the realm mirrors origin.
+func (s *Store) AddMirror(origin string, hasDirectLink bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.machine.DeclareOrigin(origin)
+	s.status.Mirrors = append(s.status.Mirrors, api.MirrorStatus{Realm: origin})
+	if hasDirectLink {
+		s.status.Links = append(s.status.Links, api.LinkStatus{Realm: origin})
+	}
+}
+
+// UpdateMirror makes all events of origin readable here. Calls for one origin must not overlap.
+func (s *Store) UpdateMirror(t testing.TB, origin *Store) {
+	mirror, state, err := s.machine.ReconcileMirror(origin.Realm)
+	require.NoError(t, err)
+	for page, err := range api.ReplayPages(context.Background(), origin, api.ReadEventsRequest{Realm: origin.Realm, After: api.Cursor(mirror.End())}) {
+		require.NoError(t, err)
+		require.NoError(t, mirror.Append(page.Events))
+	}
+	mark, err := mirror.MarkAt(mirror.End())
+	require.NoError(t, err)
+	if mark != state.Watermark {
+		_, err = s.applyCommand(machine.EncodeWatermarks([]machine.Watermark{{Origin: origin.Realm, Previous: state.Watermark, Mark: mark}}))
+		require.NoError(t, err)
+	}
+}

@@ -1,0 +1,279 @@
+package scheduler_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/scheduler"
+	"github.com/kolvana/realmlog/internal/orchestrator/worker"
+)
+
+const realm = "site"
+
+// simulation runs two schedulers that both believe that they lead, with
+// workers, users and appends that are delayed, lost or never acknowledged.
+type simulation struct {
+	t         *testing.T
+	random    *rand.Rand
+	store     *buildtest.Store
+	now       time.Duration
+	hasFaults bool
+	sequence  int
+	observer  *model.State
+	nodes     []*node
+	jobs      []*job
+	// deliveries are appends and acknowledgements in flight.
+	deliveries []func()
+}
+
+type node struct {
+	state   *model.State
+	planner *scheduler.Scheduler
+}
+
+type job struct {
+	run                                *model.Run
+	lease                              *worker.Lease
+	isSending, hasLaunched, hasProcess bool
+	isolatedUntil                      time.Duration
+	report                             *model.Batch
+	outcome                            model.RunOutcome
+}
+
+func newSimulation(t *testing.T, seed uint64) *simulation {
+	s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), observer: model.NewState(realm)}
+	s.store = buildtest.NewStore(t, realm, func() time.Time { return time.Unix(1_800_000_000, 0).Add(s.now) })
+	batch := s.newBatch()
+	for _, definition := range []api.Job{
+		{Name: "a", Partition: "a/{n}", Command: []string{"true"}, MaxConcurrency: 2},
+		{Name: "b", Partition: "b/{n}", Command: []string{"true"}, Inputs: []string{"a/{n}", "a/0"}},
+	} {
+		batch.Add(model.KindJob.Stream(realm, definition.Name), api.NoStream, model.TypeJobDefined, definition)
+	}
+	s.sendAppend(batch.Appends(), nil)
+	s.nodes = []*node{s.newNode(), s.newNode()}
+	return s
+}
+
+func (s *simulation) generateID() string {
+	s.sequence++
+	return fmt.Sprint("id", s.sequence)
+}
+
+func (s *simulation) newBatch() *model.Batch { return model.NewBatch(realm, s.generateID()) }
+
+// newNode starts from a checkpoint, so every later comparison with the observer tests it against a full replay.
+func (s *simulation) newNode() *node {
+	checkpoint, err := model.DecodeCheckpoint(model.Checkpoint{State: s.observer}.Encode())
+	require.NoError(s.t, err)
+	config := scheduler.Config{Nonce: s.generateID(), LeaseTimeout: 3 * time.Second}
+	return &node{checkpoint.State, scheduler.New(config, checkpoint.State)}
+}
+
+func (s *simulation) injectsFault(oneIn int) bool { return s.hasFaults && s.random.IntN(oneIn) == 0 }
+
+func (s *simulation) sendAppend(appends []api.StreamAppend, done func([]api.AppendResult, error)) {
+	acknowledge := func(results []api.AppendResult, err error) {
+		if complete := done; complete != nil {
+			s.deliveries = append(s.deliveries, func() { complete(results, err) })
+		}
+		done = nil
+	}
+	if s.injectsFault(50) {
+		if acknowledge(nil, api.Errorf(api.CodeOutcomeUnknown, "injected")); s.injectsFault(2) {
+			return
+		}
+	}
+	s.deliveries = append(s.deliveries, func() {
+		results, err := s.store.Append(s.t.Context(), appends...)
+		require.True(s.t, err == nil || model.IsConflict(err), err)
+		acknowledge(results, err)
+	})
+}
+
+func (s *simulation) foldLog(state *model.State, visit func(api.Event)) {
+	request := api.ReadEventsRequest{Realm: realm, After: max(api.Cursor(state.Position), 1)}
+	for event, err := range api.ReplayEvents(s.t.Context(), s.store, request) {
+		require.NoError(s.t, err)
+		require.NoError(s.t, state.Apply(event))
+		visit(event)
+	}
+}
+
+func (s *simulation) observeEvent(event api.Event) {
+	if _, id := model.SplitStream(event.Stream); event.Type == model.TypeRunScheduled {
+		run := s.observer.Runs[id]
+		s.jobs = append(s.jobs, &job{run: run, lease: worker.NewLease(id, &run.RunScheduled, run.Worker)})
+		require.LessOrEqual(s.t, s.observer.CountLiveRuns(run.Worker), 2, "slots")
+		limited := slices.DeleteFunc(model.SortByCreation(s.observer.Runs), func(live *model.Run) bool { return live.Job.Name != "a" })
+		require.LessOrEqual(s.t, len(limited), 2, "max_concurrency")
+	}
+}
+
+func (s *simulation) readStream(request api.ReadStreamRequest) (api.StreamPage, error) {
+	return s.store.ReadStream(s.t.Context(), request)
+}
+
+func (s *simulation) stepNode(n *node) {
+	s.foldLog(n.state, func(api.Event) {})
+	for _, decision := range n.planner.Plan(scheduler.Environment{
+		RealmTime: s.store.Now(), Monotonic: s.now,
+		Reader:       s.readStream,
+		ReadTopology: func() (model.Topology, error) { return model.Topology{}, nil },
+	}) {
+		s.sendAppend(decision.Appends(), func(results []api.AppendResult, err error) { n.planner.Complete(decision, results, err, s.now) })
+	}
+}
+
+func (s *simulation) finishJob(j *job, outcome model.RunOutcome) {
+	j.hasProcess, j.outcome, j.report = false, outcome, s.newBatch()
+	j.report.EndRun(j.run.ID, &j.run.RunScheduled, api.StreamExists, outcome)
+}
+
+func (s *simulation) stepProcess(j *job) {
+	switch {
+	case j.hasProcess && s.now >= j.lease.Deadline():
+		s.finishJob(j, model.NewRunFailure(model.ReasonLeaseExpired, "killed"))
+	case !j.hasLaunched && j.lease.MayLaunch(s.now):
+		j.hasLaunched, j.hasProcess = true, true
+	case j.hasProcess && s.now >= j.isolatedUntil && s.random.IntN(20) == 0:
+		if s.finishJob(j, model.RunOutcome{State: api.RunSucceeded}); s.injectsFault(5) {
+			s.finishJob(j, model.NewRunFailure(model.ReasonExitStatus, "exit status 1"))
+		}
+	}
+	if j.hasProcess && s.observer.Runs[j.run.ID] == nil {
+		page, err := s.store.ReadStream(s.t.Context(), api.ReadStreamRequest{Stream: model.KindRun.Stream(realm, j.run.ID), From: api.StreamEnd, Backward: true})
+		require.NoError(s.t, err)
+		require.NotRegexp(s.t, model.ReasonLeaseExpired+"|"+model.ReasonNotStarted, string(page.Events[0].Data), "a process outlived its lease")
+	}
+}
+
+func (s *simulation) stepJob(j *job) {
+	if s.stepProcess(j); s.injectsFault(150) {
+		j.isolatedUntil = s.now + time.Duration(s.random.IntN(6000))*time.Millisecond
+	}
+	switch {
+	case j.isSending || s.now < j.isolatedUntil:
+	case s.now >= j.lease.NextSendTime():
+		j.isSending = true
+		s.sendAppend(j.lease.Send(s.now), func(_ []api.AppendResult, err error) {
+			j.isSending = false
+			j.lease.Complete(s.now, err)
+		})
+	case j.report != nil:
+		j.isSending = true
+		s.sendAppend(j.report.Appends(), func(_ []api.AppendResult, err error) {
+			j.isSending = false
+			if replacement, found := worker.ReplaceRefusedSuccess(j.outcome, err); found {
+				s.finishJob(j, replacement)
+			}
+		})
+	}
+}
+
+func (s *simulation) stepUsers() {
+	batch, name := s.newBatch(), fmt.Sprintf("%s/%c/%d", realm, 'a'+s.random.IntN(2), s.random.IntN(3))
+	wants, runs := model.SortByCreation(s.observer.Wants), model.SortByCreation(s.observer.Runs)
+	workerName := fmt.Sprint("w", s.random.IntN(2))
+	switch registered := s.observer.Workers[workerName]; {
+	case registered == nil || registered.State != api.WorkerReady:
+		batch.AddWorkerEvent(workerName, model.TypeWorkerRegistered, model.WorkerRegistered{WorkerProcess: model.WorkerProcess{Nonce: workerName}, Slots: 2})
+	case s.injectsFault(15):
+		batch.CreateWant(s.generateID(), model.WantCreated{Partition: name, Source: model.SourceUser, Priority: s.random.IntN(3)})
+	case s.injectsFault(40):
+		batch.CreateTaint(s.generateID(), model.TaintCreated{Partition: name, NoRebuild: s.injectsFault(3)})
+	case s.injectsFault(30) && len(wants) > 0:
+		want := wants[s.random.IntN(len(wants))]
+		batch.CancelWant(want.ID, want.Partition, model.WantOutcome{})
+	case s.injectsFault(150) && len(runs) > 0:
+		batch.RevokeRun(runs[0].ID, &runs[0].RunScheduled, api.StreamExists, model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonRequested})
+	default:
+		return
+	}
+	s.sendAppend(batch.Appends(), nil)
+}
+
+func (s *simulation) step() {
+	s.now += 20 * time.Millisecond
+	s.stepUsers()
+	if s.injectsFault(200) {
+		s.nodes[s.random.IntN(2)] = s.newNode()
+	}
+	if s.stepNode(s.nodes[0]); s.hasFaults {
+		s.stepNode(s.nodes[1])
+	}
+	due := s.deliveries
+	s.deliveries = nil
+	for _, index := range s.random.Perm(len(due)) {
+		if s.injectsFault(3) {
+			s.deliveries = append(s.deliveries, due[index])
+		} else {
+			due[index]()
+		}
+	}
+	s.foldLog(s.observer, s.observeEvent)
+	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool { return j.lease.IsLost() })
+	for _, j := range s.jobs {
+		s.stepJob(j)
+	}
+}
+
+// runSeed returns the runs, once all work has ended after the last fault.
+func runSeed(t *testing.T, seed uint64) buildtest.Runs {
+	s := newSimulation(t, seed)
+	s.hasFaults = true
+	for range 3000 {
+		s.step()
+	}
+	s.foldLog(s.nodes[0].state, func(api.Event) {})
+	require.Equal(t, string(model.Encode(s.observer)), string(model.Encode(s.nodes[0].state)))
+	s.hasFaults = false
+	for range 2000 {
+		s.step()
+	}
+	for _, items := range []any{s.observer.Wants, s.observer.Runs, s.observer.Targets, s.observer.Taints} {
+		require.Empty(t, items)
+	}
+	s.requireCurrentLineage()
+	return buildtest.CheckHistory(t, s.store, realm)
+}
+
+func (s *simulation) requireCurrentLineage() {
+	reader := model.Reader(s.readStream)
+	for index := range 3 {
+		head, err := reader.ReadPartition(fmt.Sprint(realm, "/b/", index))
+		require.NoError(s.t, err)
+		for _, input := range head.Inputs {
+			inputHead, err := reader.ReadPartition(input.Partition)
+			require.NoError(s.t, err)
+			require.True(s.t, inputHead.IsInstance(input.RunID), "b/%d is built from a tainted instance", index)
+		}
+	}
+}
+
+func TestRacingSchedulersWorkersAndUsersKeepThePromises(t *testing.T) {
+	outcomeCounts := make(map[string]int)
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			for _, outcome := range runSeed(t, seed).ListOutcomes() {
+				outcomeCounts[outcome]++
+			}
+		})
+	}
+	t.Log(outcomeCounts)
+	for _, outcome := range []string{"succeeded", model.ReasonExitStatus, model.ReasonLeaseExpired, model.ReasonNoWants, model.ReasonRequested, model.ReasonTainted} {
+		require.NotZero(t, outcomeCounts[outcome], "no run ended with %s", outcome)
+	}
+}
+
+func TestDecisionsAreDeterministic(t *testing.T) {
+	require.Equal(t, runSeed(t, 100), runSeed(t, 100))
+}
