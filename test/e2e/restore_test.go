@@ -1,0 +1,341 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
+	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
+	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+// restoreFleet is a site and headquarters, on which a test plays the operator.
+type restoreFleet struct {
+	*harness.Fleet
+	t *testing.T
+}
+
+func startRestoreFleet(t *testing.T, siteNodeCount int) restoreFleet {
+	t.Parallel()
+	return restoreFleet{Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: siteNodeCount, HQNodes: 3}}), t: t}
+}
+
+func (f restoreFleet) requireSuccess(realm string, arguments ...string) string {
+	f.t.Helper()
+	result := f.RunCommand(realm, arguments...)
+	require.Zero(f.t, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
+	return result.Stdout
+}
+
+func (f restoreFleet) requireFailure(expectedMessage, realm string, arguments ...string) {
+	f.t.Helper()
+	result := f.RunCommand(realm, arguments...)
+	require.NotZero(f.t, result.ExitCode, result.Stdout)
+	require.Contains(f.t, result.Stderr, expectedMessage)
+}
+
+func (f restoreFleet) appendEvents(realm string, eventCount int) {
+	newRecordingWriter(f.t, f.Fleet, realm).appendEvents(eventCount)
+}
+
+// replaceAllDisks restarts every node of realm with an empty data directory.
+func (f restoreFleet) replaceAllDisks(realm string) {
+	names := f.ListNodeNames(realm)
+	f.Wipe(names...)
+	f.Restart(names...)
+	for _, name := range names {
+		f.FetchStatus(name)
+	}
+}
+
+// replay returns the events of origin on a node, or its merged order if origin is empty.
+func (f restoreFleet) replay(nodeName, origin string) (events []api.Event) {
+	f.t.Helper()
+	f.WaitForReady(nodeName)
+	for event, err := range api.ReplayEvents(f.t.Context(), f.NewNodeClient(nodeName), api.ReadEventsRequest{Realm: origin}) {
+		require.NoError(f.t, err)
+		events = append(events, event)
+	}
+	return events
+}
+
+// requirePrefix checks that the replay of origin starts with expected on every node of realm.
+func (f restoreFleet) requirePrefix(realm, origin string, expected []api.Event) {
+	f.t.Helper()
+	for _, name := range f.ListNodeNames(realm) {
+		actual := f.replay(name, origin)
+		require.GreaterOrEqual(f.t, len(actual), len(expected), name)
+		for index := range expected {
+			require.Equal(f.t, expected[index], actual[index], name)
+		}
+	}
+}
+
+// requireMirrored checks that realm receives the current events of origin, and returns them.
+func (f restoreFleet) requireMirrored(realm, origin string) []api.Event {
+	f.t.Helper()
+	events := f.replay(origin+"-1", origin)
+	f.WaitForPosition(realm, origin, api.Position(len(events)))
+	f.requirePrefix(realm, origin, events)
+	require.False(f.t, reportsFork(f.FetchStatus(realm+"-1")))
+	return events
+}
+
+func reportsFork(status api.Status) bool {
+	return slices.ContainsFunc(status.Mirrors, func(mirror api.MirrorStatus) bool { return mirror.Fork != "" })
+}
+
+func (f restoreFleet) formatMirrorFlag() string {
+	return "--from-mirror=" + strings.Join(f.Realm("hq").Endpoints(), ",")
+}
+
+func (f restoreFleet) waitUntilSiteIsDisconnected() {
+	for _, name := range f.ListNodeNames("hq") {
+		waitForLinkState(f.Fleet, name, "site-01", false)
+	}
+}
+
+func TestSiteThatLostAllDisksIsRestoredFromTheMirror(t *testing.T) {
+	local := startRestoreFleet(t, 5)
+	first, err := local.NewClient("site-01").Append(t.Context(), newNumberedAppend("site-01/orders", 1))
+	require.NoError(t, err)
+	local.appendEvents("site-01", 3000)
+	mirrored := local.requireMirrored("hq", "site-01")
+	local.requireFailure("already founded", "site-01", "restore", local.formatMirrorFlag(), "--yes")
+	_, err = local.NewClient("hq").FenceMirror(t.Context(), api.FenceRequest{Realm: "site-01"})
+	require.ErrorContains(t, err, "still running")
+
+	local.Cut("site-01")
+	local.appendEvents("site-01", 100)
+	local.replaceAllDisks("site-01")
+	local.Heal("site-01")
+	local.waitUntilSiteIsDisconnected()
+	mirrorEnd := len(local.replay("hq-1", "site-01"))
+	require.Contains(t, local.requireSuccess("site-01", "restore", local.formatMirrorFlag(), "--dry-run"), "later events are lost")
+	local.requireFailure("pass --yes", "site-01", "restore", local.formatMirrorFlag())
+	var incarnation api.Incarnation
+	require.NoError(t, json.Unmarshal([]byte(local.requireSuccess("site-01", "restore", local.formatMirrorFlag(), "--yes", "--json")), &incarnation))
+	require.EqualValues(t, mirrorEnd, incarnation.ParentPosition, "neither a dry run nor an unconfirmed one commits a fence")
+
+	local.requirePrefix("site-01", "site-01", mirrored)
+	retry, err := local.NewClient("site-01").Append(t.Context(), newNumberedAppend("site-01/orders", 1))
+	require.NoError(t, err)
+	first[0].Duplicate = true
+	require.Equal(t, first, retry)
+	local.appendEvents("site-01", 500)
+	require.Equal(t, incarnation.ID, local.requireMirrored("hq", "site-01")[mirrorEnd].ID)
+	local.requireMirrored("site-01", "hq")
+}
+
+func TestFencedIncarnationIsRefusedWithoutAFork(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.appendEvents("site-01", 1000)
+	local.WaitForMirror("hq", "site-01")
+	local.Cut("site-01")
+	local.appendEvents("site-01", 2000)
+	local.Kill("site-01-1")
+	fencedData := local.CopyData("site-01-1")
+	local.replaceAllDisks("site-01")
+	local.waitUntilSiteIsDisconnected()
+	local.requireSuccess("site-01", "restore", local.formatMirrorFlag(), "--yes")
+	local.appendEvents("site-01", 100)
+	local.Kill("site-01-1")
+	restoredData, fencedMirror := local.CopyData("site-01-1"), local.replay("hq-1", "site-01")
+
+	local.ReplaceData("site-01-1", fencedData)
+	local.Restart("site-01-1")
+	local.Heal("site-01")
+	harness.WaitUntil(t, func(context.Context) error {
+		for _, node := range local.Realm("hq").Nodes {
+			if log, _ := os.ReadFile(node.LogPath); bytes.Contains(log, []byte("cannot copy a mirror")) {
+				return nil
+			}
+		}
+		return errors.New("headquarters has not refused the fenced incarnation")
+	})
+	require.Len(t, local.replay("hq-1", "site-01"), len(fencedMirror))
+
+	local.ReplaceData("site-01-1", restoredData)
+	local.Restart("site-01-1")
+	require.Greater(t, len(local.requireMirrored("hq", "site-01")), len(fencedMirror))
+}
+
+func TestRestoreFromTheMirrorResumesAfterABrokenConnection(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.appendEvents("site-01", 50_000)
+	mirrored := local.requireMirrored("hq", "site-01")
+	local.replaceAllDisks("site-01")
+	local.waitUntilSiteIsDisconnected()
+	link := linkproxy.New()
+	defer link.Close()
+	address, err := link.AddRoute("", local.Node("hq-1").GRPCAddress)
+	require.NoError(t, err)
+	require.NoError(t, link.SetSettings(linkproxy.Settings{DownloadMbitPerSecond: 2}))
+
+	var messages bytes.Buffer
+	command := harness.NewCommand(t.Context(), t, "restore", "--endpoint", local.Node("site-01-1").GRPCAddress, "--from-mirror", address, "--no-discovery", "--yes")
+	command.Stderr = &messages
+	require.NoError(t, command.Start())
+	require.Eventually(t, func() bool { return link.Status().DownloadBytes > 600_000 }, harness.Timeout, time.Millisecond)
+	require.NoError(t, link.SetState(linkproxy.StateCut))
+	require.NoError(t, link.SetSettings(linkproxy.Settings{}))
+	require.NoError(t, command.Wait(), &messages)
+	require.Regexp(t, "resuming after position [1-9]", messages.String())
+	local.requirePrefix("site-01", "site-01", mirrored)
+}
+
+func TestForkIsReportedAndResolvedWithoutLosingEitherHistory(t *testing.T) {
+	t.Parallel()
+	for _, founding := range []string{"restore", "init"} {
+		t.Run(founding, func(t *testing.T) {
+			local, path := startRestoreFleet(t, 3), filepath.Join(t.TempDir(), "site.backup")
+			local.appendEvents("site-01", 1500)
+			local.requireSuccess("site-01", "backup", path)
+			local.appendEvents("site-01", 700)
+			local.WaitForMirror("hq", "site-01")
+			local.requireFailure("has not forked", "hq", "fork", "resolve", "site-01", "--yes")
+			if local.replaceAllDisks("site-01"); founding == "restore" {
+				local.requireSuccess("site-01", "restore", path, "--yes")
+			} else {
+				local.requireSuccess("site-01", "init")
+			}
+			local.appendEvents("site-01", 200)
+			local.WaitForStatus("hq-1", reportsFork)
+			oldHistory, merged := local.replay("hq-1", "site-01"), local.replay("hq-1", "")
+			require.Greater(t, len(oldHistory), 2200)
+
+			require.Contains(t, local.requireSuccess("hq", "fork", "resolve", "site-01", "--dry-run"), "site-01-fork-1")
+			local.requireFailure("pass --yes", "hq", "fork", "resolve", "site-01")
+			local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
+			local.appendEvents("site-01", 2500)
+			local.Wipe("hq-3")
+			local.Restart("hq-3")
+			newHistory := local.requireMirrored("hq", "site-01")
+			local.requirePrefix("hq", "site-01-fork-1", oldHistory)
+			local.requirePrefix("hq", "", merged)
+			requireEachEventOnce(t, local.replay("hq-3", ""), slices.Concat(oldHistory, newHistory))
+		})
+	}
+}
+
+func requireEachEventOnce(t *testing.T, merged, expected []api.Event) {
+	counts := map[[3]string]int{}
+	for _, event := range merged {
+		counts[[3]string{event.Stream, event.ID, event.Time.String()}]++
+	}
+	for _, event := range expected {
+		require.Equal(t, 1, counts[[3]string{event.Stream, event.ID, event.Time.String()}], "position %d", event.Position)
+	}
+}
+
+func TestHeadquartersIsRestoredFromABackupTakenUnderLoad(t *testing.T) {
+	local, path := startRestoreFleet(t, 3), filepath.Join(t.TempDir(), "hq.backup")
+	siteWriter := newRecordingWriter(t, local.Fleet, "site-01")
+	stopSite, stopHeadquarters := siteWriter.startLoad(), newRecordingWriter(t, local.Fleet, "hq").startLoad()
+	local.WaitForPosition("hq", "site-01", 1000)
+	merged := local.replay("hq-1", "")
+	local.requireSuccess("hq", "backup", path)
+	local.requireFailure("pass --overwrite", "hq", "backup", path)
+	local.requireSuccess("hq", "verify", "--backup", path)
+	stopHeadquarters()
+	local.appendEvents("hq", 10)
+	local.WaitForMirror("site-01", "hq")
+
+	local.Cut("site-01")
+	local.replaceAllDisks("hq")
+	eventlogtest.FlipBit(t, &vfs.OS{}, path, 10_000)
+	local.requireFailure("invalid backup", "hq", "restore", path, "--yes")
+	eventlogtest.FlipBit(t, &vfs.OS{}, path, 10_000)
+	local.requireSuccess("hq", "restore", path, "--yes")
+	local.requirePrefix("hq", "", merged)
+
+	local.Heal("site-01")
+	stopSite()
+	siteWriter.requireMirrored("hq")
+	local.WaitForStatus("site-01-1", reportsFork)
+	local.requireSuccess("site-01", "fork", "resolve", "hq", "--yes")
+	for _, name := range local.ListNodeNames("site-01") {
+		local.WaitForStatus(name, func(status api.Status) bool { return !reportsFork(status) })
+	}
+	local.requireMirrored("site-01", "hq")
+}
+
+func (f restoreFleet) callHTTP(expectedStatus int, method, nodeName, path, contentType string, body []byte) []byte {
+	f.t.Helper()
+	request, err := http.NewRequestWithContext(f.t.Context(), method, "http://"+f.Node(nodeName).HTTPAddress+path, bytes.NewReader(body))
+	require.NoError(f.t, err)
+	request.Header.Set("Content-Type", contentType)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(f.t, err)
+	require.Equal(f.t, expectedStatus, response.StatusCode, "%.300s", content)
+	return content
+}
+
+func TestFenceBackupAndRestoreOverHTTP(t *testing.T) {
+	const get, post, jsonType, binaryType = http.MethodGet, http.MethodPost, "application/json", "application/octet-stream"
+	local := startRestoreFleet(t, 1)
+	local.appendEvents("site-01", 1000)
+	mirrored := local.requireMirrored("hq", "site-01")
+	local.replaceAllDisks("site-01")
+	local.waitUntilSiteIsDisconnected()
+	local.callHTTP(http.StatusConflict, get, "hq-1", "/v1/restore", "", nil)
+	local.callHTTP(http.StatusNotFound, get, "hq-1", "/v1/backup?realm=absent", "", nil)
+	local.callHTTP(http.StatusConflict, post, "hq-1", "/v1/mirrors/site-01/resolve-fork", jsonType, []byte("{}"))
+	local.callHTTP(http.StatusBadRequest, post, "hq-1", "/v1/mirrors/site-01/fence", jsonType, []byte(`{"dryrun": true}`))
+
+	var fence api.Incarnation
+	require.NoError(t, json.Unmarshal(local.callHTTP(http.StatusOK, post, "hq-1", "/v1/mirrors/site-01/fence", jsonType, []byte("{}")), &fence))
+	data := local.callHTTP(http.StatusOK, get, "hq-2", "/v1/backup?realm=site-01", "", nil)
+	restorePath := "/v1/restore?incarnation_id=" + fence.ID
+	local.callHTTP(http.StatusBadRequest, post, "site-01-1", restorePath, "text/plain", data)
+	local.callHTTP(http.StatusBadRequest, post, "site-01-1", restorePath, binaryType, data[:len(data)-1])
+	local.callHTTP(http.StatusOK, post, "site-01-1", restorePath, binaryType, data)
+	local.requirePrefix("site-01", "site-01", mirrored)
+	require.Contains(t, string(local.callHTTP(http.StatusOK, post, "site-01-1", "/v1/verify", jsonType, nil)), `"problems":[]`)
+}
+
+func TestVerifyRepairsDamageAndFailsWhenNoPeerCan(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	const damagedOffset = 5000
+	var segmentPath string
+	var intact []byte
+	for _, realm := range []string{"site-01", "hq"} {
+		local.appendEvents(realm, 3000)
+		local.requireSuccess(realm, "verify")
+		local.WaitForPosition(realm, realm, 3000)
+		segments, err := filepath.Glob(filepath.Join(local.Node(realm+"-1").DataDirectory, "store", "own", "*.seg"))
+		require.NoError(t, err)
+		segmentPath = segments[0]
+		intact, err = os.ReadFile(segmentPath)
+		require.NoError(t, err)
+		eventlogtest.FlipBit(t, &vfs.OS{}, segmentPath, damagedOffset)
+	}
+	require.Equal(t, 3, strings.Count(local.requireSuccess("hq", "verify"), " ok\n"))
+	repaired, err := os.ReadFile(segmentPath)
+	require.NoError(t, err)
+	require.Equal(t, intact[damagedOffset], repaired[damagedOffset])
+
+	local.requireFailure("verification failed", "site-01", "verify")
+	directory := t.TempDir()
+	local.requireFailure("corrupt data", "site-01", "backup", filepath.Join(directory, "site.backup"))
+	leftovers, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, leftovers)
+}
