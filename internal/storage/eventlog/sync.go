@@ -18,8 +18,8 @@ type syncState struct {
 	sealedEnd, end api.Position
 	// tailBytes is the length of the valid records.
 	tailBytes int64
-	// isUncertain is true until the first Sync after Open, because the previous
-	// process may have been killed between a write and its fsync.
+	// isUncertain forces the next Sync. It is set by Open, because the previous process
+	// may have been killed between a write and its fsync, and when Scrub finds damage.
 	isUncertain bool
 }
 

@@ -1,0 +1,46 @@
+# Log transfer
+
+## The live tail
+
+The plan was a streaming compressor per transfer, because small batches compress badly. But a headquarters node has up
+to 1,000 transfers, and zstd state takes hundreds of kilobytes at each end. Self-contained fragments in the block
+encoding were tried first and met the goal of 73 B, so streaming was not built.
+
+| Bytes per sensor event, with framing | Backlog | Live, 750/s, batches of 100 ms |
+| --- | --- | --- |
+| Columns and zstd | 47.0 | 52.1 |
+| With templates (block-encoding.md) | 30.4 | 37.8 |
+
+A fragment has both marks, so live events are verified before they become visible. The cost: a lone event takes about
+its full size plus 100 B. That happens only while the link is nearly idle.
+
+## The credit window
+
+Bandwidth-delay products range from 12 KB (2 Mbit/s, 50 ms) to 3.75 MB (50 Mbit/s, 600 ms). A fixed window for the
+largest would queue 15 s in the slowest modem, in front of forwarded appends. Blocks can exceed the window, so credit
+counts bytes of the stream and a block may be sent in parts.
+
+The receiver times a grant until the first byte that needed it, and keeps 1.5 × rate × shortest round trip
+(`window.go`). A minimum filter alone fails when the path gets longer: that looks like a queue, and the window decays
+to its floor. A minimum that expires instead absorbs the standing queue and grows without bound. So the receiver drains
+the link and measures again when its estimate halves, and every 200 rounds.
+
+From the link model in `window_test.go`, which has an unlimited buffer and no TCP:
+
+| Link | Idle during the ramp, round trips | Utilization | Standing queue, ms | Peak after a calibration, ms |
+| --- | --- | --- | --- | --- |
+| 2 Mbit/s, 600 ms | 0.5 | 99.6% | 315 | 914 |
+| 2 Mbit/s, 50 ms | 0.5 | 99.7% | 40 | 89 |
+| 50 Mbit/s, 100 ms | 1.2 | 99.7% | 65 | 164 |
+| 50 Mbit/s, 600 ms | 2.5 | 99.6% | 315 | 914 |
+| 10 Mbit/s, 200 ms, jitter 50 ms | 0.9 | 99.6% | 113 | 329 |
+
+Half a round trip of each ramp is the request. Known costs: the first window of 192 KiB queues 786 ms once at 2 Mbit/s,
+and a path that gets shorter keeps its old window until the periodic calibration.
+
+## LAN
+
+`BenchmarkLoopbackTransfer`, one transfer over TCP between real files, without fsync, loaded machine, three runs:
+9.2–11.1 million events/s with checksums only, and 1.24–1.34 million with chain verification, which runs on the
+receiver's one goroutine. Each block has its previous hash, so verification could run in parallel if a single origin
+ever needs more.
