@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/sys/cpu"
 )
 
 const (
@@ -26,54 +27,68 @@ type Latency struct {
 
 // Recorder is a histogram of latencies with 1% precision. The zero value is ready for concurrent use.
 type Recorder struct {
+	// shards after the first are used only while the earlier ones are locked.
+	// Behind a single mutex, thousands of senders would form a convoy.
+	shards [8]recorderShard
+}
+
+type recorderShard struct {
 	mutex       sync.Mutex
 	histogram   *hdrhistogram.Histogram
 	failedCount int64
+	_           cpu.CacheLinePad
+}
+
+func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, maxLatency.Microseconds(), 2) }
+
+func (r *Recorder) lockShard() *recorderShard {
+	for index := range r.shards {
+		if r.shards[index].mutex.TryLock() {
+			return &r.shards[index]
+		}
+	}
+	r.shards[0].mutex.Lock()
+	return &r.shards[0]
 }
 
 // Record adds one request.
 func (r *Recorder) Record(latency time.Duration, isSuccess bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.histogram == nil {
-		r.histogram = hdrhistogram.New(1, maxLatency.Microseconds(), 2)
+	shard := r.lockShard()
+	defer shard.mutex.Unlock()
+	if shard.histogram == nil {
+		shard.histogram = newHistogram()
 	}
 	if !isSuccess {
-		r.failedCount++
+		shard.failedCount++
 		latency = max(latency, FailureLatency)
 	}
-	_ = r.histogram.RecordValue(min(max(latency, 0), maxLatency).Microseconds())
+	_ = shard.histogram.RecordValue(min(max(latency, 0), maxLatency).Microseconds())
 }
 
 // Summarize returns the requests recorded so far.
-func (r *Recorder) Summarize() Latency {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.summarizeLocked()
-}
+func (r *Recorder) Summarize() Latency { return r.summarize(false) }
 
 // SummarizeAndReset returns the requests recorded since its previous call.
-func (r *Recorder) SummarizeAndReset() Latency {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	summary := r.summarizeLocked()
-	r.histogram, r.failedCount = nil, 0
-	return summary
-}
+func (r *Recorder) SummarizeAndReset() Latency { return r.summarize(true) }
 
-func (r *Recorder) summarizeLocked() Latency {
-	if r.histogram == nil {
-		return Latency{}
+func (r *Recorder) summarize(resets bool) (summary Latency) {
+	total := newHistogram()
+	for index := range r.shards {
+		shard := &r.shards[index]
+		shard.mutex.Lock()
+		if shard.histogram != nil {
+			total.Merge(shard.histogram)
+			summary.FailedCount += shard.failedCount
+		}
+		if resets {
+			shard.histogram, shard.failedCount = nil, 0
+		}
+		shard.mutex.Unlock()
 	}
 	readMilliseconds := func(percentile float64) float64 {
-		return math.Round(float64(r.histogram.ValueAtPercentile(percentile))/10) / 100
+		return math.Round(float64(total.ValueAtPercentile(percentile))/10) / 100
 	}
-	return Latency{
-		Count:       r.histogram.TotalCount(),
-		FailedCount: r.failedCount,
-		P50:         readMilliseconds(50),
-		P99:         readMilliseconds(99),
-		P999:        readMilliseconds(99.9),
-		Max:         readMilliseconds(100),
-	}
+	summary.Count = total.TotalCount()
+	summary.P50, summary.P99, summary.P999, summary.Max = readMilliseconds(50), readMilliseconds(99), readMilliseconds(99.9), readMilliseconds(100)
+	return summary
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -228,8 +227,6 @@ func TestOpenLoopKeepsSendingWhileTheStoreIsStalled(t *testing.T) {
 type discardingDriver struct{ load.Driver }
 
 func (discardingDriver) Append(_ context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
-	// A real client switches goroutines here.
-	runtime.Gosched()
 	results := make([]api.AppendResult, len(appends))
 	for index, part := range appends {
 		results[index] = api.AppendResult{FirstVersion: part.ExpectedVersion + 1, LastVersion: part.ExpectedVersion + api.Version(len(part.Events))}
