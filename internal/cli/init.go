@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
-	"go.yaml.in/yaml/v3"
 
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/node"
@@ -54,11 +52,7 @@ func selectInitEndpoints(command *cobra.Command, configPath string) ([]string, e
 	if configPath == "" || command.Flags().Changed("endpoint") {
 		return nil, errors.New("pass either --endpoint or --config")
 	}
-	var config node.Config
-	content, err := os.ReadFile(configPath)
-	if err == nil {
-		err = yaml.Unmarshal(content, &config)
-	}
+	config, err := node.LoadConfig(configPath)
 	endpoints = nil
 	for _, member := range config.Members {
 		endpoints = append(endpoints, member.GRPCAddress)

@@ -39,12 +39,22 @@ func appendEvent(buffer []byte, event *api.Event, isSingleLine bool) []byte {
 	}
 	buffer = appendString(append(buffer, `,"id":`...), event.ID)
 	buffer = appendString(append(buffer, `,"type":`...), event.Type)
-	if event.Binary {
+	switch {
+	case event.Binary:
 		buffer = appendBase64(buffer, "data", event.Data)
-	} else {
+	case len(event.Data) == 0:
+		buffer = append(buffer, `,"data":null,"data_base64":""`...)
+	default:
 		buffer = appendPayload(buffer, "data", event.Data, isSingleLine)
 	}
-	buffer = appendPayload(buffer, "metadata", event.Metadata, isSingleLine)
+	switch string(event.Metadata) {
+	case "":
+		buffer = append(buffer, `,"metadata":null`...)
+	case "null":
+		buffer = appendBase64(buffer, "metadata", event.Metadata)
+	default:
+		buffer = appendPayload(buffer, "metadata", event.Metadata, isSingleLine)
+	}
 	if event.Seal {
 		buffer = append(buffer, `,"seal":true`...)
 	}
@@ -61,9 +71,6 @@ func appendString(buffer []byte, text string) []byte {
 func IsJSON(payload []byte) bool { return jsontext.Value(payload).IsValid(payloadOptions...) }
 
 func appendPayload(buffer []byte, field string, payload []byte, isSingleLine bool) []byte {
-	if len(payload) == 0 {
-		return append(append(append(buffer, `,"`...), field...), `":null`...)
-	}
 	if !IsJSON(payload) {
 		return appendBase64(buffer, field, payload)
 	}

@@ -1,0 +1,96 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
+	"github.com/kolvana/realmlog/internal/server/grpcapi"
+	"github.com/kolvana/realmlog/internal/server/httpapi"
+	"github.com/kolvana/realmlog/internal/server/service"
+)
+
+// appendScript answers an append that has reached node.
+type appendScript func(node *fakeNode, appends []api.StreamAppend, done api.AppendCallback)
+
+// fakeRealm is three gRPC servers, each behind a proxy, whose answers a test scripts.
+type fakeRealm struct {
+	name    string
+	nodes   []*fakeNode
+	members []api.Member
+	// term also selects the leader: the node with index term modulo 3.
+	term   atomic.Uint64
+	script appendScript
+}
+
+type fakeNode struct {
+	service.Backend
+	realm *fakeRealm
+	index int
+	link  *linkproxy.Link
+}
+
+func startFakeRealm(t *testing.T, name string, script appendScript) *fakeRealm {
+	realm := &fakeRealm{name: name, script: script}
+	for index := range 3 {
+		node := &fakeNode{realm: realm, index: index, link: linkproxy.New()}
+		t.Cleanup(node.link.Close)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		address, err := node.link.AddRoute("", listener.Addr().String())
+		require.NoError(t, err)
+		server := grpcapi.NewServer(grpcapi.Config{Backend: node})
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+		httpServer := httptest.NewServer(httpapi.NewHandler(httpapi.Config{Backend: node}))
+		t.Cleanup(httpServer.Close)
+		realm.nodes = append(realm.nodes, node)
+		realm.members = append(realm.members, api.Member{Name: fmt.Sprint("node-", index), GRPCAddress: address, HTTPAddress: httpServer.Listener.Addr().String()})
+	}
+	return realm
+}
+
+func (n *fakeNode) Status(ctx context.Context) (api.Status, error) { return n.BriefStatus(ctx) }
+
+func (n *fakeNode) BriefStatus(context.Context) (api.Status, error) {
+	term, members := n.realm.term.Load(), n.realm.members
+	status := api.Status{Realm: n.realm.name, Node: members[n.index].Name, State: api.StateFollower, Leader: members[term%3].Name, Term: term, Ready: true, Members: members}
+	if status.Node == status.Leader {
+		status.State = api.StateLeader
+	}
+	return status, nil
+}
+
+func (n *fakeNode) AppendAsync(_ context.Context, appends []api.StreamAppend, done api.AppendCallback) {
+	n.realm.script(n, appends, done)
+}
+
+func openClient(t *testing.T, config client.Config) *client.Client {
+	opened, err := client.New(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
+
+// connectToLeader returns a client that knew only the last node and now uses the first.
+func (r *fakeRealm) connectToLeader(t *testing.T) *client.Client {
+	connection := openClient(t, client.Config{Endpoints: []string{r.members[2].GRPCAddress}, RetryTimeout: time.Hour})
+	waitForNode(t, connection, "node-0")
+	return connection
+}
+
+func waitForNode(t *testing.T, connection *client.Client, name string) {
+	require.Eventually(t, func() bool {
+		status, err := connection.Status(t.Context())
+		return err == nil && status.Node == name
+	}, time.Minute, 10*time.Millisecond)
+}

@@ -1,0 +1,95 @@
+package service_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/server/service"
+)
+
+// isolatedStore is a node of site-01 without a majority until availableAt.
+type isolatedStore struct {
+	service.Store
+	availableAt time.Time
+}
+
+func (isolatedStore) Status() api.Status { return api.Status{Realm: "site-01"} }
+
+func (isolatedStore) Append([]api.StreamAppend, api.AppendCallback) {}
+
+func (s isolatedStore) ReadEvents(context.Context, api.ReadEventsRequest) (api.EventPage, error) {
+	if time.Now().Before(s.availableAt) {
+		return api.EventPage{}, api.Errorf(api.CodeUnavailable, "no leader")
+	}
+	return api.EventPage{}, nil
+}
+
+// failingShipper passes each append to forwarded and then fails without a code.
+type failingShipper struct {
+	service.Shipper
+	forwarded chan []api.StreamAppend
+}
+
+func (s failingShipper) Forward(ctx context.Context, appends []api.StreamAppend) ([]api.AppendResult, error) {
+	select {
+	case s.forwarded <- appends:
+	case <-ctx.Done():
+	}
+	return nil, errors.New("connection reset")
+}
+
+func newAppend(stream string, data []byte) []api.StreamAppend {
+	return []api.StreamAppend{{Stream: stream, Events: []api.NewEvent{{ID: "1", Type: "T", Data: data}}}}
+}
+
+func TestForwardedAppendIsCopiedAndItsUnclassifiedErrorIsUnknown(t *testing.T) {
+	shipper := failingShipper{forwarded: make(chan []api.StreamAppend)}
+	backend := service.New(service.Config{Store: isolatedStore{}, Shipper: shipper})
+	data, outcomes := []byte("original"), make(chan error, 1)
+	backend.AppendAsync(t.Context(), newAppend("hq/a", data), func(_ []api.AppendResult, err error) { outcomes <- err })
+	clear(data)
+	require.Equal(t, "original", string((<-shipper.forwarded)[0].Events[0].Data))
+	require.Equal(t, api.CodeOutcomeUnknown, api.CodeOf(<-outcomes))
+}
+
+func TestForwardingBeyondItsMemoryLimitIsRefused(t *testing.T) {
+	backend := service.New(service.Config{Store: isolatedStore{}, Shipper: failingShipper{}})
+	appends, outcomes := newAppend("hq/a", make([]byte, api.MaxEventBytes)), make(chan error, 128)
+	for range cap(outcomes) {
+		backend.AppendAsync(t.Context(), appends, func(_ []api.AppendResult, err error) { outcomes <- err })
+	}
+	require.Len(t, outcomes, 1)
+	require.Equal(t, api.CodeOverloaded, api.CodeOf(<-outcomes))
+}
+
+func TestCanceledAppendIsUnknownOnlyIfItWasStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := service.New(service.Config{Store: isolatedStore{}})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for _, expected := range []api.Code{api.CodeOutcomeUnknown, api.CodeUnavailable} {
+			_, err := backend.Append(ctx, newAppend("site-01/a", nil)...)
+			require.Equal(t, expected, api.CodeOf(err))
+		}
+	})
+}
+
+func TestSubscriptionSurvivesAnElectionButNotALastingOutage(t *testing.T) {
+	for outage, expected := range map[time.Duration]api.Code{3 * time.Second: "", time.Minute: api.CodeUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			backend := service.New(service.Config{Store: isolatedStore{availableAt: time.Now().Add(outage)}})
+			var codes []api.Code
+			for _, err := range service.ReplayPages(t.Context(), backend, api.ReadEventsRequest{Wait: true}) {
+				codes = append(codes, api.CodeOf(err))
+				break
+			}
+			require.Equal(t, []api.Code{expected}, codes)
+		})
+	}
+}

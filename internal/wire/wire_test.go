@@ -1,0 +1,152 @@
+package wire
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/kolvana/realmlog/api"
+	pb "github.com/kolvana/realmlog/api/realmlogv1"
+)
+
+// populateValue gives every part of value a non-zero value, distinct unless it is a bool.
+func populateValue(value reflect.Value, counter *int) {
+	*counter++
+	switch value.Kind() {
+	case reflect.Struct:
+		if value.Type() == reflect.TypeFor[time.Time]() {
+			value.Set(reflect.ValueOf(time.UnixMicro(int64(*counter)).UTC()))
+			return
+		}
+		for index := range value.NumField() {
+			populateValue(value.Field(index), counter)
+		}
+	case reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		populateValue(value.Elem(), counter)
+	case reflect.Slice:
+		value.Set(reflect.MakeSlice(value.Type(), 2, 2))
+		populateValue(value.Index(0), counter)
+		populateValue(value.Index(1), counter)
+	case reflect.Map:
+		value.Set(reflect.ValueOf(map[string]string{"key": "value"}))
+	case reflect.String:
+		value.SetString(fmt.Sprint("text-", *counter))
+	case reflect.Bool:
+		value.SetBool(true)
+	default:
+		value.Set(reflect.ValueOf(*counter).Convert(value.Type()))
+	}
+}
+
+func newPopulated[Value any]() (value Value) {
+	populateValue(reflect.ValueOf(&value).Elem(), new(int))
+	return value
+}
+
+// transmitMessage passes message through Codec in both directions.
+func transmitMessage[Message proto.Message](t *testing.T, message Message) Message {
+	encoded, err := Codec{}.Marshal(message)
+	require.NoError(t, err)
+	decoded := message.ProtoReflect().New().Interface().(Message)
+	require.NoError(t, Codec{}.Unmarshal(encoded, decoded))
+	return decoded
+}
+
+func TestEveryFieldOfStatusAndBuildTypesHasAMessageField(t *testing.T) {
+	types := []reflect.Type{reflect.TypeFor[api.Status]()}
+	for method := range reflect.TypeFor[api.Builds]().Methods() {
+		types = append(types, method.Type.In(1), method.Type.Out(0))
+	}
+	for _, valueType := range types {
+		messageType, err := protoregistry.GlobalTypes.FindMessageByName(protoreflect.FullName("realmlog.v1." + valueType.Name()))
+		require.NoError(t, err, valueType)
+		original, decoded := reflect.New(valueType).Elem(), reflect.New(valueType).Elem()
+		populateValue(original, new(int))
+		copyFromMessage(transmitMessage(t, ToMessage(original.Interface(), messageType.New().Interface())).ProtoReflect(), decoded)
+		require.Equal(t, original.Interface(), decoded.Interface())
+	}
+}
+
+func requireRoundTrip[Value any, Message proto.Message](t *testing.T, encode func(Value) Message, decode func(Message) Value) {
+	value := newPopulated[Value]()
+	require.Equal(t, value, decode(transmitMessage(t, encode(value))))
+}
+
+func TestEveryFieldOfReadsAndErrorsIsTransmitted(t *testing.T) {
+	requireRoundTrip(t, ToReadStreamRequest, FromReadStreamRequest)
+	requireRoundTrip(t, ToReadEventsRequest, FromReadEventsRequest)
+	requireRoundTrip(t, ToStreamList, FromStreamList)
+	requireRoundTrip(t, ToError, FromError)
+	requireRoundTrip(t, func(page api.StreamPage) *pb.StreamPage { return ToStreamPage(page, &pb.StreamPage{}) }, FromStreamPage)
+	requireRoundTrip(t, func(page api.EventPage) *pb.EventPage { return ToEventPage(page, &pb.EventPage{}) }, FromEventPage)
+}
+
+func TestReusedAppendMessagesKeepNothingOfEarlierRequests(t *testing.T) {
+	var (
+		batch   pb.AppendBatch
+		scratch []api.StreamAppend
+	)
+	for _, version := range []api.Version{0, api.NoStream, api.AnyVersion, api.StreamExists} {
+		for _, appends := range [][]api.StreamAppend{newPopulated[[]api.StreamAppend](), {{Stream: "a/b", ExpectedVersion: version, Events: []api.NewEvent{{ID: "1"}}}}} {
+			encoded, err := EncodeAppend(nil, appends)
+			require.NoError(t, err)
+			require.NoError(t, DecodeAppendBatch(encoded, &batch))
+			scratch, err = FromAppendRequest(batch.Requests[0], scratch)
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprint(appends), fmt.Sprint(scratch))
+		}
+	}
+}
+
+func TestAmbiguousExpectationsAreRefused(t *testing.T) {
+	for _, part := range []*pb.StreamAppend{
+		{},
+		{ExpectedVersion: 3},
+		{Expectation: pb.Expectation_EXPECTATION_ANY, ExpectedVersion: 3},
+		{Expectation: pb.Expectation_EXPECTATION_VERSION, ExpectedVersion: int64(api.AnyVersion)},
+		{Expectation: 99},
+	} {
+		_, err := FromAppendRequest(&pb.AppendRequest{Appends: []*pb.StreamAppend{part}}, nil)
+		require.Equal(t, api.CodeInvalidArgument, api.CodeOf(err), part)
+	}
+}
+
+func TestBatchOfTooManyMessagesIsRefusedBeforeDecoding(t *testing.T) {
+	var batch pb.AppendBatch
+	err := DecodeAppendBatch(bytes.Repeat([]byte{0x0a, 0}, MaxNestedMessages+1), &batch)
+	require.Equal(t, api.CodeTooLarge, api.CodeOf(err))
+	require.Empty(t, batch.Requests)
+}
+
+func TestTimeBoundsRoundUpToMicroseconds(t *testing.T) {
+	require.Equal(t, int64(2), *toTimeBound(time.Unix(0, 1001)))
+}
+
+func FuzzDecodeAppendBatch(f *testing.F) {
+	seed, err := EncodeAppend(nil, newPopulated[[]api.StreamAppend]())
+	require.NoError(f, err)
+	f.Add([]byte(seed))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var batch pb.AppendBatch
+		bound := countNestedMessages(data, nestingPath)
+		if DecodeAppendBatch(data, &batch) != nil {
+			return
+		}
+		count := len(batch.Requests)
+		for _, request := range batch.Requests {
+			_, _ = FromAppendRequest(request, nil)
+			for _, part := range request.Appends {
+				count += 1 + len(part.Events)
+			}
+		}
+		require.LessOrEqual(t, count, bound)
+	})
+}

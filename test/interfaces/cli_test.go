@@ -1,0 +1,51 @@
+package interfaces
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+// TestCommands runs each script in testdata against its own local fleet of hq and site-01.
+func TestCommands(t *testing.T) {
+	t.Parallel()
+	scripts, err := filepath.Glob("testdata/*.txtar")
+	require.NoError(t, err)
+	require.NotEmpty(t, scripts)
+	for _, script := range scripts {
+		t.Run(filepath.Base(script), func(t *testing.T) {
+			t.Parallel()
+			local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 3, HQNodes: 1, Workers: 1, WorkerSlots: 4}})
+			control := httptest.NewServer(local.NewControlHandler())
+			t.Cleanup(control.Close)
+			binaryDirectory, follower := t.TempDir(), local.ListFollowers("site-01")[0]
+			require.NoError(t, os.Symlink(harness.BuildBinary(t), filepath.Join(binaryDirectory, "realmlog")))
+			testscript.RunT(sequentialT{t}, testscript.Params{Files: []string{script}, Setup: func(environment *testscript.Env) error {
+				environment.Setenv("PATH", fmt.Sprintf("%s%c%s", binaryDirectory, os.PathListSeparator, os.Getenv("PATH")))
+				environment.Setenv("GORACE", "atexit_sleep_ms=0")
+				environment.Setenv("REALMLOG_CONTROL", control.Listener.Addr().String())
+				environment.Setenv("FOLLOWER", follower.Name)
+				environment.Setenv("FOLLOWER_GRPC", follower.GRPCAddress)
+				environment.Setenv("FOLLOWER_HTTP", follower.HTTPAddress)
+				return nil
+			}})
+		})
+	}
+}
+
+// sequentialT keeps a script from waiting for a parallel test slot while it
+// holds a fleet slot, which the tests in those slots may be waiting for.
+type sequentialT struct{ *testing.T }
+
+func (sequentialT) Parallel() {}
+
+func (sequentialT) Verbose() bool { return testing.Verbose() }
+
+func (t sequentialT) Run(_ string, run func(testscript.T)) { run(t) }
