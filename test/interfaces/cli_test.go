@@ -10,6 +10,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -22,8 +23,8 @@ func TestCommands(t *testing.T) {
 	for _, script := range scripts {
 		t.Run(filepath.Base(script), func(t *testing.T) {
 			t.Parallel()
-			local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 3, HQNodes: 1, Workers: 1, WorkerSlots: 4}})
-			control := httptest.NewServer(local.NewControlHandler())
+			local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 3, HQNodes: 1, Workers: 1}, WorkerSlots: 4})
+			control := httptest.NewServer(fleet.NewControlHandler(local.Fleet))
 			t.Cleanup(control.Close)
 			binaryDirectory, follower := t.TempDir(), local.ListFollowers("site-01")[0]
 			require.NoError(t, os.Symlink(harness.BuildBinary(t), filepath.Join(binaryDirectory, "realmlog")))

@@ -166,7 +166,7 @@ func TestHTTPRemoteReadWaitsForAPositionAndShowsStaleness(t *testing.T) {
 
 func TestHTTPBuilds(t *testing.T) {
 	t.Parallel()
-	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 1, Workers: 1, WorkerSlots: 2}})
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 1, Workers: 1}, WorkerSlots: 2})
 	node := httpNode(local.Node("hq-1").HTTPAddress)
 	const job = `{"partition":"report/{day}","timeout":"30m","command":["sh","-c","echo log; printf \"<b>$REALMLOG_PARAM_DAY\" > $REALMLOG_OUTPUT"]`
 	node.requireError(t, api.CodeInvalidArgument, http.MethodPut, "/v1/jobs/report", job+`,"retries":1}`)

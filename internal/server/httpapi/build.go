@@ -52,7 +52,7 @@ func serveQuery[Request, Response any](read func(context.Context, Request) (Resp
 
 // serveCommand adapts a write whose request is the JSON body, which may be
 // absent. Unless it is nil, selectName returns the field for the name in the path.
-func serveCommand[Request, Response any](h *handler, write func(context.Context, Request) (Response, error), selectName func(*Request) *string, options ...json.Options) handlerFunc {
+func serveCommand[Request, Response any](h *handler, write func(context.Context, Request) (Response, error), selectName func(*Request) *string) handlerFunc {
 	return h.withBody(func(writer http.ResponseWriter, request *http.Request, body []byte) error {
 		// Ignoring a parameter such as dry_run would execute the command.
 		if err := parseQuery(request).finish(); err != nil {
@@ -60,7 +60,7 @@ func serveCommand[Request, Response any](h *handler, write func(context.Context,
 		}
 		var command Request
 		if len(body) > 0 {
-			if err := json.Unmarshal(eventjson.TrimByteOrderMark(body), &command, options...); err != nil {
+			if err := json.Unmarshal(eventjson.TrimByteOrderMark(body), &command, json.RejectUnknownMembers(true)); err != nil {
 				return api.Errorf(api.CodeInvalidArgument, "invalid body: %.500s", strings.TrimPrefix(err.Error(), "json: "))
 			}
 		}

@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/kolvana/realmlog/api"
 )
 
@@ -20,17 +18,15 @@ func (h *handler) listMaintenanceRoutes(maintenance api.Maintenance) map[string]
 		target, err := maintenance.CheckRestoreTarget(request.Context())
 		return writeResult(writer, target, err)
 	}
-	// Ignoring a misspelled dry_run would execute the command.
-	strict := json.RejectUnknownMembers(true)
 	return map[string]http.Handler{
 		"/v1/verify":  methods{post: serveCommand(h, verify, nil)},
 		"/v1/backup":  methods{get: serveBackup(maintenance)},
 		"/v1/restore": methods{get: checkTarget, post: serveRestore(maintenance)},
 		"/v1/mirrors/{name}/fence": methods{
-			post: serveCommand(h, maintenance.FenceMirror, func(request *api.FenceRequest) *string { return &request.Realm }, strict),
+			post: serveCommand(h, maintenance.FenceMirror, func(request *api.FenceRequest) *string { return &request.Realm }),
 		},
 		"/v1/mirrors/{name}/resolve-fork": methods{
-			post: serveCommand(h, maintenance.ResolveFork, func(request *api.ResolveForkRequest) *string { return &request.Realm }, strict),
+			post: serveCommand(h, maintenance.ResolveFork, func(request *api.ResolveForkRequest) *string { return &request.Realm }),
 		},
 	}
 }
