@@ -65,8 +65,13 @@ func CanonicalEventID(id string) string {
 	if len(id) != 36 {
 		return id
 	}
-	lower := strings.ToLower(id)
-	if lower == id {
+	// In a UUID, only upper-case letters lack bit 0x20. Testing each byte of a
+	// random ID would mispredict a branch for most of them.
+	commonBits := byte(0x20)
+	for index := range len(id) {
+		commonBits &= id[index]
+	}
+	if commonBits != 0 {
 		return id
 	}
 	for index := range len(id) {
@@ -78,5 +83,5 @@ func CanonicalEventID(id string) string {
 			return id
 		}
 	}
-	return lower
+	return strings.ToLower(id)
 }
