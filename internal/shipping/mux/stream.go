@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -17,8 +18,9 @@ import (
 )
 
 const (
-	// maxFrameBytes bounds how long one stream occupies the connection.
-	maxFrameBytes = 64 << 10
+	minFrameBytes   = 2 << 10
+	maxFrameBytes   = 64 << 10
+	framesPerSecond = 64
 	// stalledReadTimeout is how long a closed stream waits for the rest of a frame.
 	stalledReadTimeout = 300 * time.Millisecond
 	messageBufferBytes = 1024
@@ -27,12 +29,16 @@ const (
 // ErrNotSent marks the failure of a call whose request cannot have arrived.
 var ErrNotSent = errors.New("request was not sent")
 
-// Stream is a byte stream within a Session. Use either Read or ReadMessage on it.
+// Stream is a byte stream within a Session. It has one writer, and one reader
+// that uses either Read or ReadMessage.
 type Stream struct {
 	raw             *yamux.Stream
 	session         *Session
 	messages        *bufio.Reader
 	reading, closed atomic.Bool
+	// writeRate, in bytes per second, is a moving average as of writtenAt.
+	writeRate float64
+	writtenAt time.Time
 }
 
 func (s *Stream) Read(buffer []byte) (int, error) {
@@ -44,8 +50,13 @@ func (s *Stream) Read(buffer []byte) (int, error) {
 	return s.raw.Read(buffer)
 }
 
+// Write cuts data into frames that each take a short time at the stream's recent
+// rate. The reader sees only whole frames, and would take the transmission time
+// of a large one on a slow link for queueing and shrink its credit window.
 func (s *Stream) Write(data []byte) (int, error) {
-	return writeChunks(data, maxFrameBytes, s.raw.Write)
+	now := time.Now()
+	s.writeRate, s.writtenAt = s.writeRate*math.Exp(-now.Sub(s.writtenAt).Seconds())+float64(len(data)), now
+	return writeChunks(data, min(max(int(s.writeRate/framesPerSecond), minFrameBytes), maxFrameBytes), s.raw.Write)
 }
 
 // Close ends both directions and interrupts Read, without waiting for the network.
