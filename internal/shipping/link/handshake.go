@@ -73,13 +73,12 @@ func readGreeting(reader io.Reader) (message greeting, err error) {
 
 // Attempt is a pair of connections that may become a Link. Call Establish or Close on it.
 type Attempt struct {
-	conns     [plan.ConnectionCount]*transport.Conn
-	roundTrip time.Duration
+	conns [plan.ConnectionCount]*transport.Conn
 }
 
 // Dial opens both connections to address at the same time.
 func Dial(ctx context.Context, network transport.Network, address string, expected transport.Identity) (*Attempt, error) {
-	attempt, start := &Attempt{}, time.Now()
+	attempt := &Attempt{}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
@@ -102,8 +101,6 @@ func Dial(ctx context.Context, network transport.Network, address string, expect
 		attempt.Close()
 		return nil, err
 	}
-	// A handshake takes two round trips, or three with TLS.
-	attempt.roundTrip = time.Since(start) / 2
 	return attempt, nil
 }
 
@@ -119,7 +116,7 @@ func (a *Attempt) Close() {
 // Establish returns the link with the given serial, without I/O. The caller must Run it.
 func (a *Attempt) Establish(uplink *plan.Uplink, serial uint64) *Link {
 	link := newLink(a.conns, true, serial)
-	link.roundTrip, link.bytesPerSecond = a.roundTrip, uplink.UploadMbitPerSecond*bytesPerMbit
+	link.bytesPerSecond = uplink.UploadMbitPerSecond * bytesPerMbit
 	link.greeting = greeting{Serial: serial, Mirrors: uplink.Mirrors, DownloadMbitPerSecond: uplink.DownloadMbitPerSecond}
 	return link
 }

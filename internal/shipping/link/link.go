@@ -64,7 +64,6 @@ type Link struct {
 
 	conns          [plan.ConnectionCount]*transport.Conn
 	greeting       greeting
-	roundTrip      time.Duration
 	bytesPerSecond float64
 	// control and bulk are set before the first advertisement is.
 	control, bulk *mux.Session
@@ -192,7 +191,8 @@ func (l *Link) sendGreetings() (err error) {
 
 // monitor sends keepalives until the link must end.
 func (l *Link) monitor(ctx context.Context, advertisementDue chan<- struct{}, handler Handler) error {
-	liveness := plan.NewLiveness(time.Now(), l.ID.Dialed, l.roundTrip)
+	liveness := plan.NewLiveness(time.Now(), l.ID.Dialed)
+	l.control.Ping()
 	sessions := [plan.ConnectionCount]*mux.Session{l.control, l.bulk}
 	ticker := time.NewTicker(plan.LivenessInterval)
 	defer ticker.Stop()
@@ -209,7 +209,7 @@ func (l *Link) monitor(ctx context.Context, advertisementDue chan<- struct{}, ha
 			traffic[index].Sent, traffic[index].Received = session.Traffic()
 		}
 		now := time.Now()
-		verdict := liveness.Step(now, traffic)
+		verdict := liveness.Step(now, traffic, l.control.RoundTrip())
 		if verdict.Failed {
 			return errSilent
 		}
@@ -229,7 +229,7 @@ func (l *Link) monitor(ctx context.Context, advertisementDue chan<- struct{}, ha
 func (l *Link) drainForwards(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
-	for !l.control.IsClosed() && notify.Sleep(ctx, plan.LivenessInterval+l.roundTrip) == nil && l.control.StreamCount() > permanentStreamCount {
+	for !l.control.IsClosed() && notify.Sleep(ctx, plan.LivenessInterval+l.control.RoundTrip()) == nil && l.control.StreamCount() > permanentStreamCount {
 		continue
 	}
 }

@@ -46,6 +46,7 @@ type Session struct {
 	conn         *meteredConn
 	session      *yamux.Session
 	pendingPings atomic.Int32
+	roundTrip    atomic.Int64
 }
 
 // NewSession takes ownership of conn.
@@ -124,9 +125,14 @@ func (s *Session) Ping() {
 	s.pendingPings.Add(1)
 	go func() {
 		defer s.pendingPings.Add(-1)
-		_, _ = s.session.Ping()
+		if elapsed, err := s.session.Ping(); err == nil && (s.RoundTrip() == 0 || elapsed < s.RoundTrip()) {
+			s.roundTrip.Store(int64(elapsed))
+		}
 	}()
 }
+
+// RoundTrip returns about the shortest time that a Ping has taken, or 0 before the first answer.
+func (s *Session) RoundTrip() time.Duration { return time.Duration(s.roundTrip.Load()) }
 
 // Traffic returns the cumulative byte counts of the connection.
 func (s *Session) Traffic() (sent, received uint64) {

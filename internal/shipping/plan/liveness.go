@@ -1,6 +1,9 @@
 package plan
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// The ping intervals keep an idle link under 10 MB a day, counting TCP, IP and TLS headers.
@@ -19,6 +22,7 @@ const (
 	LivenessInterval = 250 * time.Millisecond
 	probeDelay       = 400 * time.Millisecond
 	suspicionDelay   = 700 * time.Millisecond
+	assumedRoundTrip = time.Second
 	pingBytes        = 12
 	// acknowledgedBytes is more than a ping and its answer, which must not be acknowledged in turn.
 	acknowledgedBytes = 1024
@@ -52,7 +56,6 @@ type Verdict struct {
 // upload from looking silent, the accepting end acknowledges data with a ping.
 type Liveness struct {
 	dialed      bool
-	roundTrip   time.Duration
 	connections [ConnectionCount]connectionLiveness
 	// unansweredSince is the first send, and probedAt the first probe, since anything was received.
 	unansweredSince, probedAt time.Time
@@ -64,10 +67,10 @@ type connectionLiveness struct {
 	sentAt, receivedAt time.Time
 }
 
-// NewLiveness returns the detector for a link that opened at now. Only the dialing end uses roundTrip.
-func NewLiveness(now time.Time, dialed bool, roundTrip time.Duration) *Liveness {
+// NewLiveness returns the detector for a link that opened at now.
+func NewLiveness(now time.Time, dialed bool) *Liveness {
 	opened := connectionLiveness{sentAt: now, receivedAt: now}
-	return &Liveness{dialed: dialed, roundTrip: roundTrip, connections: [ConnectionCount]connectionLiveness{opened, opened}}
+	return &Liveness{dialed: dialed, connections: [ConnectionCount]connectionLiveness{opened, opened}}
 }
 
 // Silence returns how long neither connection has received anything.
@@ -75,8 +78,8 @@ func (l *Liveness) Silence(now time.Time) time.Duration {
 	return min(now.Sub(l.connections[ControlConnection].receivedAt), now.Sub(l.connections[BulkConnection].receivedAt))
 }
 
-// Step takes the current byte counts.
-func (l *Liveness) Step(now time.Time, traffic [ConnectionCount]Traffic) (verdict Verdict) {
+// Step takes the current byte counts, and the round trip of the idle link or 0 if it is unknown.
+func (l *Liveness) Step(now time.Time, traffic [ConnectionCount]Traffic, roundTrip time.Duration) (verdict Verdict) {
 	l.recordTraffic(now, traffic)
 	control, bulk := &l.connections[ControlConnection], &l.connections[BulkConnection]
 	verdict.Failed = l.Silence(now) > linkTimeout || now.Sub(control.receivedAt) > controlTimeout || now.Sub(bulk.receivedAt) > bulkTimeout
@@ -93,7 +96,7 @@ func (l *Liveness) Step(now time.Time, traffic [ConnectionCount]Traffic) (verdic
 			verdict.Ping[ControlConnection] = true
 		}
 	case !l.probedAt.IsZero():
-		verdict.Suspect = now.Sub(l.probedAt) >= suspicionDelay+l.roundTrip/2
+		verdict.Suspect = now.Sub(l.probedAt) >= max(suspicionDelay, cmp.Or(roundTrip, assumedRoundTrip)*3/2)
 	case !l.unansweredSince.IsZero() && now.Sub(l.unansweredSince) >= probeDelay:
 		l.probedAt, verdict.Ping = now, [ConnectionCount]bool{true, true}
 	}

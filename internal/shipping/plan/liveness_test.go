@@ -19,7 +19,7 @@ type linkModel struct {
 }
 
 func newLinkModel() *linkModel {
-	return &linkModel{ends: [2]*Liveness{NewLiveness(startTime, true, 0), NewLiveness(startTime, false, 0)}}
+	return &linkModel{ends: [2]*Liveness{NewLiveness(startTime, true), NewLiveness(startTime, false)}}
 }
 
 func (m *linkModel) sendBytes(end, connection int, count uint64) (delivered bool) {
@@ -34,7 +34,7 @@ func (m *linkModel) advanceTime(duration time.Duration) {
 	for range duration / LivenessInterval {
 		m.elapsed += LivenessInterval
 		for end, liveness := range m.ends {
-			verdict := liveness.Step(startTime.Add(m.elapsed), m.traffic[end])
+			verdict := liveness.Step(startTime.Add(m.elapsed), m.traffic[end], time.Millisecond)
 			if verdict.Suspect && m.suspectAt[end] == 0 {
 				m.suspectAt[end] = m.elapsed
 			}
