@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -42,6 +43,23 @@ func NewShellJob(pattern, script, directory string) api.Job {
 // ReleaseJobs ends AwaitReleaseScript.
 func ReleaseJobs(t testing.TB, directory string) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "release"), nil, 0o600))
+}
+
+// AwaitUnlockScript is AwaitReleaseScript for hundreds of jobs: it does not poll, and needs LockJobs.
+const AwaitUnlockScript = `exec flock -s "$TEST_DIRECTORY" echo >> "$TEST_DIRECTORY/unlocked"`
+
+// LockJobs blocks AwaitUnlockScript until unlock, which waits for jobCount jobs to pass it.
+func LockJobs(t testing.TB, directory string) (unlock func(jobCount int)) {
+	lock, err := os.Open(directory)
+	require.NoError(t, err)
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	return func(jobCount int) {
+		require.NoError(t, lock.Close())
+		require.True(t, PollUntil(func() bool {
+			lines, _ := os.ReadFile(filepath.Join(directory, "unlocked"))
+			return len(lines) == jobCount
+		}))
+	}
 }
 
 // PollUntil reports whether condition holds within Timeout.

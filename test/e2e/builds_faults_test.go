@@ -1,0 +1,142 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+// replacedJobScript never ends in its first attempt. A later attempt lists the first one's surviving processes.
+const replacedJobScript = `
+if [ "$REALMLOG_ATTEMPT" != 1 ]; then
+	for pid in $(cat "$TEST_DIRECTORY/a.pids"); do [ ! -e /proc/$pid ] || echo $pid; done > "$REALMLOG_OUTPUT"
+	exit 0
+fi` + buildtest.ProcessTreeScript + "wait"
+
+func TestJobOfAFailedWorkerDiesBeforeItsReplacementStarts(t *testing.T) {
+	t.Parallel()
+	type action func(*harness.Fleet, ...string)
+	for name, fault := range map[string]struct{ inject, undo action }{
+		"isolated": {(*harness.Fleet).Blackhole, (*harness.Fleet).Heal},
+		"paused":   {(*harness.Fleet).Pause, (*harness.Fleet).Resume},
+		"killed":   {(*harness.Fleet).Kill, (*harness.Fleet).Restart},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3, Workers: 2}, ProxyPeers: true, LeaseTimeout: expiringLeaseTimeout})
+			hq := connectBuilds(t, local, "hq")
+			hq.applyScript(replacedJobScript)
+			hq.wantItem("a")
+			buildtest.AwaitProcessTree(t, hq.directory, "a")
+			failedWorker := hq.readRuns()[0].Worker
+			fault.inject(local, failedWorker)
+			hq.awaitWant("a", api.WantSatisfied)
+			survivors := callBuilds(t, hq.GetOutput, api.PartitionRequest{Partition: "hq/item/a"})
+			require.NotEmpty(t, survivors.SHA256)
+			require.Empty(t, string(survivors.Data))
+
+			fault.undo(local, failedWorker)
+			callBuilds(t, hq.DrainWorker, api.DrainWorkerRequest{Name: hq.readRuns()[1].Worker})
+			hq.applyScript("true")
+			hq.wantItem("b")
+			require.Equal(t, failedWorker, hq.awaitOutcomes("lease_expired", "succeeded", "succeeded")[2].Worker)
+		})
+	}
+}
+
+func TestLateResultOfAPausedWorkerIsRefused(t *testing.T) {
+	t.Parallel()
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3, Workers: 1}, LeaseTimeout: expiringLeaseTimeout})
+	hq := connectBuilds(t, local, "hq")
+	hq.applyScript(buildtest.ProcessTreeScript + buildtest.AwaitReleaseScript + `printf $REALMLOG_ATTEMPT > "$REALMLOG_OUTPUT"`)
+	hq.wantItem("a")
+	tree := buildtest.AwaitProcessTree(t, hq.directory, "a")
+	local.Pause("hq-worker-1")
+	buildtest.ReleaseJobs(t, hq.directory)
+	tree.AwaitExit(t)
+	hq.awaitOutcomes("lease_expired")
+	local.Resume("hq-worker-1")
+	hq.awaitOutcomes("lease_expired", "succeeded")
+	require.Equal(t, "2", string(callBuilds(t, hq.GetOutput, api.PartitionRequest{Partition: "hq/item/a"}).Data))
+}
+
+func restartLeader(local *harness.Fleet, realm string) {
+	leader := local.WaitForLeader(realm).Name
+	local.Restart(leader)
+	local.WaitForReady(local.ListNodeNames(realm)...)
+}
+
+func TestRunsOfADestroyedWorkerEndAcrossFailovers(t *testing.T) {
+	t.Parallel()
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3, Workers: 1}, LeaseTimeout: expiringLeaseTimeout})
+	hq := connectBuilds(t, local, "hq")
+	hq.applyScript(replacedJobScript)
+	hq.wantItem("a")
+	tree := buildtest.AwaitProcessTree(t, hq.directory, "a")
+	local.Kill("hq-worker-1")
+	tree.AwaitExit(t)
+	hq.wantItem("never-started")
+
+	// Each scheduler is killed as soon as it has appended anything besides its epoch.
+	progress := api.ReadEventsRequest{Realm: "hq", Wait: true, Filter: api.Filter{Types: []string{"LeaseClockAdvanced", "RunFailed"}}}
+	require.True(t, buildtest.PollUntil(func() bool {
+		restartLeader(local, "hq")
+		progress.After = api.Cursor(local.FetchStatus("hq-1").Position)
+		if !slices.Contains(hq.readRuns().ListOutcomes(), "live") {
+			return true
+		}
+		return !buildtest.PollUntil(func() bool { return len(callBuilds(t, hq.ReadEvents, progress).Events) > 0 })
+	}))
+	hq.awaitOutcomes("lease_expired", "not_started")
+}
+
+func TestFlappingLeadersAndAStalledStoreCostNoLease(t *testing.T) {
+	t.Parallel()
+	const runCount = 200
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3, Workers: 2}, WorkerSlots: runCount / 2, HeartbeatInterval: time.Second})
+	hq := connectBuilds(t, local, "hq")
+	unlock := buildtest.LockJobs(t, hq.directory)
+	hq.applyScript(buildtest.AwaitUnlockScript)
+	for index := range runCount {
+		hq.wantItem(fmt.Sprint(index))
+	}
+	for heartbeatCount := range 5 {
+		require.True(t, buildtest.PollUntil(func() bool {
+			return !slices.ContainsFunc(hq.readRuns(), func(run *buildtest.Run) bool { return run.HeartbeatCount <= heartbeatCount })
+		}))
+		restartLeader(local, "hq")
+	}
+	local.Pause(local.ListNodeNames("hq")...)
+	unlock(runCount)
+	local.Resume(local.ListNodeNames("hq")...)
+	hq.awaitOutcomes(slices.Repeat([]string{"succeeded"}, runCount)...)
+}
+
+func TestBackfillBuildsEachPartitionOnceAcrossAPowerLoss(t *testing.T) {
+	t.Parallel()
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3, Workers: 2}})
+	hq := connectBuilds(t, local, "hq")
+	job := buildtest.NewShellJob("rollup/{hour}", `case $REALMLOG_PARAM_HOUR in 2026-01-16*) `+buildtest.AwaitReleaseScript+`;; esac`, hq.directory)
+	job.Schedule = &api.Schedule{Cron: "@every 1s", Partition: "rollup/current-%H%M%S"}
+	hq.applyJobs(job)
+	callBuilds(t, hq.CreateBackfill, api.CreateBackfillRequest{ID: "january", Partition: "hq/rollup/{2026-01-01T00..2026-01-31T23}"})
+	countRuns := func(prefix string, state api.RunState) int {
+		return len(callBuilds(t, hq.ListRuns, api.BuildListRequest{PartitionPrefix: "hq/rollup/" + prefix, State: string(state), Limit: 1000}).Runs)
+	}
+	require.True(t, buildtest.PollUntil(func() bool { return countRuns("2026-01-16", api.RunRunning) == 18 }), "the backfill takes all but the reserved slots")
+	currentCount := countRuns("current", api.RunSucceeded)
+	local.Restart(local.ListNodeNames("hq")...)
+	require.True(t, buildtest.PollUntil(func() bool { return countRuns("current", api.RunSucceeded) > currentCount+2 }), "scheduled runs are starved")
+
+	buildtest.ReleaseJobs(t, hq.directory)
+	require.Equal(t, 31*24, callBuilds(t, hq.GetBackfill, api.GetRequest{ID: "january", Wait: true}).SatisfiedCount)
+	require.Len(t, slices.DeleteFunc(hq.readRuns(), func(run *buildtest.Run) bool { return strings.Contains(run.Partition, "current") }), 31*24)
+}
