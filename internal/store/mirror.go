@@ -13,7 +13,7 @@ import (
 	"github.com/kolvana/realmlog/internal/transfer"
 )
 
-// eventsPerWakeup is the count of event headers that can be scanned for the cost of waking one reader.
+// eventsPerWakeup estimates how many event headers can be scanned for the cost of waking one reader.
 const eventsPerWakeup = 64
 
 // DeclareOrigin makes reads of origin empty instead of unknown before its first watermark.
@@ -61,6 +61,7 @@ func (s *Store) CommitWatermarks(ctx context.Context, watermarks []Watermark) er
 // CommitFork stops the mirror of origin, which conflicts with a source of
 // lineage remote. It has no effect if generation is no longer current.
 func (s *Store) CommitFork(ctx context.Context, origin string, generation uint64, description string, remote Lineage) error {
+	description += "; `realmlog fork resolve " + origin + "` keeps both histories"
 	return s.commit(ctx, machine.EncodeFork(origin, generation, description, remote))
 }
 
@@ -157,7 +158,7 @@ func (h *historyMonitor) update(ctx context.Context) (logChanged <-chan struct{}
 		h.log, h.notified = log, 0
 	}
 	if result.Readable > h.notified {
-		if !h.notifyStreams(result.Readable) {
+		if !h.notifyStreams(history.Realm, result.Readable) {
 			h.store.watchers.notifyPrefix(history.Realm + "/")
 		}
 		h.notified = result.Readable
@@ -168,9 +169,9 @@ func (h *historyMonitor) update(ctx context.Context) (logChanged <-chan struct{}
 
 // notifyStreams wakes the readers of the streams of the new events up to last.
 // It returns false if waking all readers of the realm is cheaper, or necessary.
-func (h *historyMonitor) notifyStreams(last api.Position) bool {
+func (h *historyMonitor) notifyStreams(realm string, last api.Position) bool {
 	watchers := &h.store.watchers
-	if int64(last-h.notified) > eventsPerWakeup*int64(watchers.countWatches()-1) {
+	if last-h.notified > eventsPerWakeup*api.Position(watchers.countSelectiveWatches(realm)) {
 		return false
 	}
 	for position := h.notified + 1; position <= last; {

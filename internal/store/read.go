@@ -125,14 +125,22 @@ func (s *Store) admitRead(ctx context.Context, isStale bool) error {
 	if !isStale {
 		return s.consensus.ReadBarrier(ctx)
 	}
-	if status := s.consensus.Status(); status.Damaged || s.machine.View().Position() == 0 {
-		return api.Errorf(api.CodeUnavailable, "node %s cannot answer: %s", s.config.Node, cmp.Or(status.Detail, "it has no data yet"))
+	if s.consensus.Status().Damaged {
+		return s.newNoDataError()
 	}
 	return nil
 }
 
+func (s *Store) newNoDataError() error {
+	return api.Errorf(api.CodeUnavailable, "node %s cannot answer: %s", s.config.Node, cmp.Or(s.consensus.Status().Detail, "it has no data yet"))
+}
+
 // readView keeps to one view while it waits for data, so its goal does not move under load.
 func (s *Store) readView(ctx context.Context, view *machine.View, attempt readAttempt, isOverdue bool) (isComplete bool, err error) {
+	if view.Position() == 0 {
+		// The realm is not founded, or a snapshot is replacing logs that the read was admitted to.
+		return false, s.newNoDataError()
+	}
 	err = s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() (err error) {
 		isComplete, err = attempt(view, isOverdue)
 		return err

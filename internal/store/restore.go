@@ -76,7 +76,7 @@ func (s *Store) Restore(ctx context.Context, request api.RestoreRequest, input i
 			return classifyStagingError(err)
 		}
 		var manifest machine.Manifest
-		manifest, incarnation, err = staging.Finish(cmp.Or(request.IncarnationID, uuid.NewString()), request.IncarnationID != "", s.consensus.Now())
+		manifest, incarnation, err = staging.Finish(cmp.Or(request.IncarnationID, uuid.NewString()), request.IncarnationID != "")
 		if err != nil {
 			return classifyStagingError(err)
 		}
@@ -119,7 +119,7 @@ func (s *Store) stageBackup(input io.Reader) (*machine.Staging, error) {
 func (s *Store) FenceMirror(ctx context.Context, request api.FenceRequest) (incarnation api.Incarnation, err error) {
 	var command []byte
 	err = s.readOnce(ctx, false, func(view *machine.View) (err error) {
-		command, incarnation, err = view.PlanFence(request.Realm, uuid.NewString(), s.consensus.Now())
+		command, incarnation, err = view.PlanFence(request.Realm, uuid.NewString())
 		return err
 	})
 	if err != nil || request.DryRun {

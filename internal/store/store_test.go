@@ -106,6 +106,12 @@ func TestEmptyNodeInstallsSnapshotAndIsReadyOnceItsMirrorsAreWhole(t *testing.T)
 	require.Equal(t, writer.replay(api.ReadEventsRequest{}), wiped.replay(api.ReadEventsRequest{}))
 }
 
+func (w *watchers) countWatches() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.watches)
+}
+
 func TestWaitingReadsReturnTheAwaitedEvent(t *testing.T) {
 	t.Parallel()
 	realm := startRealm(t, nil)

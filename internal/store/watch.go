@@ -30,6 +30,8 @@ type watchers struct {
 	// streamCount and prefixLengths count the keys of each form.
 	streamCount   int
 	prefixLengths map[int]int
+	// selectiveCounts counts, by realm, the keys that select only some of its streams.
+	selectiveCounts map[string]int
 }
 
 // add returns the watch of key, which the caller must pass to remove.
@@ -37,7 +39,7 @@ func (w *watchers) add(key watchKey) *watch {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.watches == nil {
-		w.watches, w.prefixLengths = map[watchKey]*watch{}, map[int]int{}
+		w.watches, w.prefixLengths, w.selectiveCounts = map[watchKey]*watch{}, map[int]int{}, map[string]int{}
 	}
 	if w.watches[key] == nil {
 		w.watches[key] = &watch{key: key}
@@ -57,17 +59,27 @@ func (w *watchers) remove(removed *watch) {
 }
 
 func (w *watchers) countKey(key watchKey, delta int) {
-	if !key.isPrefix {
+	if key.isPrefix {
+		addCount(w.prefixLengths, len(key.name), delta)
+	} else {
 		w.streamCount += delta
-	} else if w.prefixLengths[len(key.name)] += delta; w.prefixLengths[len(key.name)] == 0 {
-		delete(w.prefixLengths, len(key.name))
+	}
+	if realm, name := api.SplitStream(key.name); name != "" {
+		addCount(w.selectiveCounts, realm, delta)
 	}
 }
 
-func (w *watchers) countWatches() int {
+// addCount keeps no count of 0 in counts.
+func addCount[Key comparable](counts map[Key]int, key Key, delta int) {
+	if counts[key] += delta; counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+func (w *watchers) countSelectiveWatches(realm string) int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return len(w.watches)
+	return w.selectiveCounts[realm]
 }
 
 func (w *watchers) notifyEvents(events []api.Event) {

@@ -95,21 +95,22 @@ func findSharedEnd(local, remote Lineage) api.Position {
 }
 
 // planIncarnation returns the start of incarnation id after parent, which is a
-// mark of log, and the commit time at parent.
-func planIncarnation(log *storage.Log, realm string, parent event.Mark, id string, now time.Time) (start Fence, parentTime time.Time, err error) {
+// mark of log. It keeps the commit time of parent: the realm has no clock yet, and
+// another one that is ahead would hold up all later commit times.
+func planIncarnation(log *storage.Log, realm string, parent event.Mark, id string) (Fence, error) {
 	lineage, err := loadLineage(log, realm, parent.Position)
 	if err != nil {
-		return start, parentTime, err
+		return Fence{}, err
 	}
 	if len(lineage) == 0 {
-		return start, parentTime, api.Errorf(api.CodeFailedPrecondition, "there are no events of realm %q to restore", realm)
+		return Fence{}, api.Errorf(api.CodeFailedPrecondition, "there are no events of realm %q to restore", realm)
 	}
 	last, err := readEvent(log, parent.Position)
 	if err != nil {
-		return start, parentTime, err
+		return Fence{}, err
 	}
 	incarnation := Incarnation{ID: id, ParentID: lineage[len(lineage)-1].ID, Parent: parent}
-	return Fence{Incarnation: incarnation, Time: clampCommitTime(now, last.Time)}, last.Time, nil
+	return Fence{Incarnation: incarnation, Time: last.Time}, nil
 }
 
 // appendRestoredEvent appends the RealmRestored event of fence to log, which must end at fence.Parent.

@@ -35,7 +35,7 @@ func restoreSite(t *testing.T, source *machinetest.Node, id string, isFenced boo
 		require.NoError(t, err)
 		require.NoError(t, staging.AddBlock(0, raw, header))
 	}
-	manifest, _, err = staging.Finish(id, isFenced, machinetest.StartTime)
+	manifest, _, err = staging.Finish(id, isFenced)
 	require.NoError(t, err)
 	require.NoError(t, restored.Install(t.Context(), manifest.Encode()))
 	return restored
@@ -109,14 +109,14 @@ func TestFenceDiscardsAndRefusesTheOldIncarnation(t *testing.T) {
 	hq, site := machinetest.NewRealm(t, ownRealm, 0), machinetest.NewRealm(t, "site", 1500)
 	hq.Receive(site, 1400)
 	hq.CommitWatermark(site, 600)
-	outdatedFence, _, err := hq.View().PlanFence("site", "outdated", machinetest.StartTime)
+	outdatedFence, _, err := hq.View().PlanFence("site", "outdated")
 	require.NoError(t, err)
 	hq.CommitWatermark(site, 700)
 	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(hq.Commit(outdatedFence)[0].Err))
 
 	unfenced, _ := hq.View().Origin("site")
 	for _, id := range []string{"abandoned", "restored"} {
-		fence, incarnation, err := hq.View().PlanFence("site", id, machinetest.StartTime)
+		fence, incarnation, err := hq.View().PlanFence("site", id)
 		require.NoError(t, err)
 		require.EqualValues(t, 700, incarnation.ParentPosition)
 		require.NoError(t, hq.Commit(fence, machine.EncodeWatermarks([]machine.Watermark{site.NewWatermark(unfenced, 1400)}))[0].Err)
@@ -218,7 +218,7 @@ func TestStagingStopsWhenTheRealmIsFounded(t *testing.T) {
 	staging, err := node.StartStaging(manifest)
 	require.NoError(t, err)
 	node.AppendEvents("committed", 100)
-	_, _, err = staging.Finish("late", false, machinetest.StartTime)
+	_, _, err = staging.Finish("late", false)
 	require.ErrorContains(t, err, "already founded")
 	require.EqualValues(t, 101, node.OwnLog().End())
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
@@ -32,13 +31,13 @@ func (v *View) openWholeOrigin(origin string) (*History, *storage.Log, error) {
 
 // PlanFence returns the command that fences the mirror of origin at its
 // watermark and starts incarnation id. It is refused if the watermark moves first.
-func (v *View) PlanFence(origin, id string, now time.Time) ([]byte, api.Incarnation, error) {
+func (v *View) PlanFence(origin, id string) ([]byte, api.Incarnation, error) {
 	history, log, err := v.openWholeOrigin(origin)
 	if err != nil {
 		return nil, api.Incarnation{}, err
 	}
-	fence, parentTime, err := planIncarnation(log, origin, history.Watermark, id, now)
-	return encodeFence(history.Origin, fence), api.Incarnation{Realm: origin, ID: id, ParentPosition: fence.Parent.Position, ParentTime: parentTime}, err
+	fence, err := planIncarnation(log, origin, history.Watermark, id)
+	return encodeFence(history.Origin, fence), api.Incarnation{Realm: origin, ID: id, ParentPosition: fence.Parent.Position, ParentTime: fence.Time}, err
 }
 
 // PlanForkResolution returns the command that archives the forked mirror of

@@ -150,7 +150,7 @@ func (m *Machine) fillLog(ctx context.Context, name string, log WritableLog, tru
 		case local == target:
 			return nil
 		case position < target.Position:
-			if err = m.config.Fetch(ctx, name, log, target); err == nil {
+			if err = m.config.Fetch(ctx, name, &syncingSink{WritableLog: log}, target); err == nil {
 				continue
 			}
 			if _, isFork := errors.AsType[*transfer.ForkError](err); !isFork || position == 0 {
@@ -163,6 +163,24 @@ func (m *Machine) fillLog(ctx context.Context, name string, log WritableLog, tru
 		}
 	}
 	return ctx.Err()
+}
+
+// maxUnsyncedBytes bounds what a power loss costs a fetch, and how long its final sync occupies the disk.
+const maxUnsyncedBytes = 16 << 20
+
+// syncingSink syncs its log after every maxUnsyncedBytes.
+type syncingSink struct {
+	WritableLog
+	unsyncedBytes int
+}
+
+func (s *syncingSink) AppendBlock(raw []byte, verifyChain bool) error {
+	err := s.WritableLog.AppendBlock(raw, verifyChain)
+	if s.unsyncedBytes += len(raw); err == nil && s.unsyncedBytes >= maxUnsyncedBytes {
+		s.unsyncedBytes = 0
+		_, err = s.Sync()
+	}
+	return err
 }
 
 // findDamageStart returns the first position of the damaged range that holds position.

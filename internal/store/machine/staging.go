@@ -2,7 +2,6 @@ package machine
 
 import (
 	"errors"
-	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
@@ -84,7 +83,7 @@ func truncateIfLonger(log WritableLog, end api.Position) error {
 // Finish makes the logs durable and returns the manifest with which to found the
 // realm as incarnation id. If isFenced, the backup must end with the
 // RealmRestored event of id; otherwise Finish appends that event.
-func (s *Staging) Finish(id string, isFenced bool, now time.Time) (manifest Manifest, incarnation api.Incarnation, err error) {
+func (s *Staging) Finish(id string, isFenced bool) (manifest Manifest, incarnation api.Incarnation, err error) {
 	err = s.runStep(func() error {
 		for _, log := range s.logs {
 			if err := truncateIfLonger(log.Writable(), log.Committed); err != nil {
@@ -92,7 +91,7 @@ func (s *Staging) Finish(id string, isFenced bool, now time.Time) (manifest Mani
 			}
 		}
 		if !isFenced {
-			if err := s.startIncarnation(id, now); err != nil {
+			if err := s.startIncarnation(id); err != nil {
 				return err
 			}
 		}
@@ -107,8 +106,8 @@ func (s *Staging) Finish(id string, isFenced bool, now time.Time) (manifest Mani
 	return manifest, incarnation, err
 }
 
-func (s *Staging) startIncarnation(id string, now time.Time) error {
-	start, _, err := planIncarnation(s.machine.own, s.machine.realm, s.manifest.OwnMark, id, now)
+func (s *Staging) startIncarnation(id string) error {
+	start, err := planIncarnation(s.machine.own, s.machine.realm, s.manifest.OwnMark, id)
 	if err != nil {
 		return err
 	}
