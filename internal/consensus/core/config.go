@@ -46,6 +46,8 @@ const (
 	MaxMessageBytes = 2*MaxCommandBytes + 8*fullBatchBytes
 	// fullBatchBytes is the size at which a group stops waiting for the previous one.
 	fullBatchBytes = 256 << 10
+	// maxPartialBatchCount is the count of batches in flight from which a follower forwards only full ones.
+	maxPartialBatchCount = 8
 	// maxAdmittedCount and maxAdmittedBytes bound the unresolved proposals of one node.
 	maxAdmittedCount = 1 << 16
 	maxAdmittedBytes = 48 << 20

@@ -185,7 +185,7 @@ func (c *Core) computeFlags() (flags wire.Flags) {
 	}
 	setFlag(wire.FlagConfirmed, c.isConfirmed())
 	setFlag(wire.FlagDamaged, c.isDamaged() || !c.hasRealm())
-	setFlag(wire.FlagImpaired, c.recovery.impaired)
+	setFlag(wire.FlagImpaired, c.recovery.impaired || !c.hasRealm())
 	setFlag(wire.FlagDiskFull, c.writer.diskFull)
 	setFlag(wire.FlagBacklogged, c.isBacklogged())
 	return flags

@@ -132,7 +132,8 @@ func (c *Core) appendBatch(buffer []byte) []byte {
 // the batch in flight causes a step.
 func (c *Core) canForward() bool {
 	p := &c.proposals
-	return len(p.inFlight) == 0 || p.waitingBytes >= fullBatchBytes || c.now-p.lastSentAt >= min(p.latency.value/4, time.Millisecond)
+	return len(p.inFlight) == 0 || p.waitingBytes >= fullBatchBytes ||
+		len(p.inFlight) < maxPartialBatchCount && c.now-p.lastSentAt >= p.latency.value/4
 }
 
 func (c *Core) sendProposals() {

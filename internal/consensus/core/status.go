@@ -116,10 +116,16 @@ func (c *Core) canServe() bool {
 	return c.isConfirmed() && c.leader != raft.None && c.applier.install == nil
 }
 
+// isStalledFollower reports whether the realm commits without this node. Its
+// leader soon stops sending to it, so its clients should use another node.
+func (c *Core) isStalledFollower() bool {
+	return c.measureWriteAge() > stallTimeout && !c.isLeader() && !c.writer.diskFull && c.log.hardState.Commit > c.writer.durableIndex
+}
+
 // checkAvailable returns nil if the node can serve, or is within leaderWaitTimeout of having been able to.
 func (c *Core) checkAvailable() *api.Error {
 	mayServeSoon := (c.hasRealm() || c.state.Prepared != nil) && c.now-c.lastServing < leaderWaitTimeout
-	if !c.stopped && (c.canServe() || mayServeSoon) {
+	if !c.stopped && !c.isStalledFollower() && (c.canServe() || mayServeSoon) {
 		return nil
 	}
 	return c.newUnavailableError()
@@ -136,6 +142,8 @@ func (c *Core) describeUnavailability() string {
 		return "the node is shutting down"
 	case c.writer.diskFull:
 		return "the WAL disk is full; free space on it"
+	case c.isStalledFollower():
+		return "the WAL disk is stalled"
 	case c.canServe():
 		return ""
 	case !c.hasRealm():

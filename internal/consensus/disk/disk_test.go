@@ -1,0 +1,134 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/storage/wal"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+const entryCount = 39
+
+func newOptions(fs vfs.FS) Options {
+	return Options{FS: fs, Directory: "/raft", Realm: "site", Node: "site-1", Logger: slog.New(slog.DiscardHandler), WAL: wal.Options{MaxFileBytes: 2048}}
+}
+
+// writeHistory writes entryCount entries with lagging checkpoints, and returns the last durable index.
+func writeHistory(fs vfs.FS) (durableIndex uint64, err error) {
+	d, stored, err := Open(newOptions(fs))
+	for index := uint64(1); index <= entryCount && err == nil; index++ {
+		record := &wire.Record{
+			HardState: wire.HardState{Term: 1, Commit: index},
+			Entries:   []*raftpb.Entry{{Index: new(index), Term: new(uint64(1)), Data: make([]byte, 600)}},
+		}
+		if stored.State.RealmID = (uuid.UUID{1}); index%10 == 0 {
+			record.State, record.Checkpoint = stored.State, &wire.Checkpoint{Index: index - 5, Term: 1}
+		}
+		if err = d.Write(record); err == nil {
+			durableIndex, err = index, d.Maintain()
+		}
+	}
+	return durableIndex, err
+}
+
+func newWrittenFS(t *testing.T) *vfs.Memory {
+	fs := vfs.NewMemory()
+	_, err := writeHistory(fs)
+	require.NoError(t, err)
+	return fs
+}
+
+func loadStored(t *testing.T, fs vfs.FS) *wire.Record {
+	d, stored, err := Open(newOptions(fs))
+	require.NoError(t, err)
+	require.NoError(t, d.Close())
+	return stored
+}
+
+func TestPowerLossAtEveryOperationKeepsDurableEntriesWithoutDamage(t *testing.T) {
+	for crashPoint, err := 0, errors.ErrUnsupported; err != nil; crashPoint++ {
+		fs, operationCount := vfs.NewMemory(), 0
+		fs.SetHook(func(vfs.Operation, string) error {
+			if operationCount++; operationCount > crashPoint {
+				return errors.New("power loss")
+			}
+			return nil
+		})
+		var durableIndex uint64
+		durableIndex, err = writeHistory(fs)
+		for seed := range uint64(5) {
+			stored := loadStored(t, fs.Crash(rand.New(rand.NewPCG(seed, 0))))
+			require.Zero(t, stored.State.Damage, "crash point %d", crashPoint)
+			require.GreaterOrEqual(t, stored.HardState.Commit, durableIndex, "crash point %d", crashPoint)
+		}
+	}
+}
+
+func TestLostWALIsReportedAtEveryBootUntilRecovery(t *testing.T) {
+	for _, keptCount := range []int{0, 2} {
+		t.Run(fmt.Sprintf("kept_files=%d", keptCount), func(t *testing.T) {
+			fs := newWrittenFS(t)
+			loadStored(t, fs)
+			names, err := fs.List("/raft/wal")
+			require.NoError(t, err)
+			for _, name := range names[:len(names)-keptCount] {
+				require.NoError(t, fs.Remove("/raft/wal/"+name))
+			}
+			for range 2 {
+				require.Equal(t, wire.DamageCorrupt, loadStored(t, fs).State.Damage)
+			}
+
+			d, stored, err := Open(newOptions(fs))
+			require.NoError(t, err)
+			stored.State.Damage = 0
+			require.NoError(t, errors.Join(d.Write(stored), d.Maintain(), d.Close()))
+			names, err = fs.List("/raft")
+			require.NoError(t, err)
+			require.Equal(t, []string{identityName, walName}, names)
+		})
+	}
+}
+
+func TestCopyIsReportedAndKeepsItsEntries(t *testing.T) {
+	fs := newWrittenFS(t)
+	require.Zero(t, loadStored(t, fs.Clone()).State.Damage)
+	stored := loadStored(t, fs.Copy())
+	require.Equal(t, wire.DamageCopy, stored.State.Damage)
+	require.Len(t, stored.Entries, entryCount-int(stored.Checkpoint.Index))
+}
+
+func TestDirectoryOfAnotherNodeOrRealmIsRefused(t *testing.T) {
+	fs := newWrittenFS(t)
+	otherNode, otherRealm := newOptions(fs), newOptions(fs)
+	otherNode.Node, otherRealm.Realm = "site-2", "hq"
+	for range 2 {
+		for _, options := range []Options{otherNode, otherRealm} {
+			_, _, err := Open(options)
+			require.ErrorContains(t, err, `belongs to node "site-1" of realm "site"`)
+		}
+		require.NoError(t, fs.Remove("/raft/identity"))
+	}
+	require.EqualValues(t, entryCount, loadStored(t, fs).HardState.Commit)
+}
+
+func TestRecordOfALaterReleaseIsRefusedAndKept(t *testing.T) {
+	fs := newWrittenFS(t)
+	d, _, err := Open(newOptions(fs))
+	require.NoError(t, err)
+	_, err = d.log.Write([]byte{200})
+	require.NoError(t, err)
+	for range 2 {
+		_, _, err = Open(newOptions(fs))
+		require.ErrorIs(t, err, codec.ErrNewerFormat)
+	}
+}

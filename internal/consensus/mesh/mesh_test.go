@@ -1,0 +1,111 @@
+package mesh
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+// pipeNetwork connects a Mesh to itself through net.Pipe.
+type pipeNetwork struct {
+	handler transport.Handler
+	// refuses fails every dial, and blackholes makes the next connection discard its bytes.
+	refuses, blackholes atomic.Bool
+	lastConn            atomic.Pointer[transport.Conn]
+}
+
+func (n *pipeNetwork) Handle(_ transport.Channel, handler transport.Handler) { n.handler = handler }
+
+func (n *pipeNetwork) Dial(_ context.Context, _ string, expected transport.Identity, _ transport.Channel) (*transport.Conn, error) {
+	if n.refuses.Load() {
+		return nil, syscall.ECONNREFUSED
+	}
+	client, server := net.Pipe()
+	accepted := &transport.Conn{Conn: server, Remote: expected}
+	n.lastConn.Store(accepted)
+	if n.blackholes.Swap(false) {
+		go func() { _, _ = io.Copy(io.Discard, server) }()
+	} else {
+		go n.handler(context.Background(), accepted)
+	}
+	return &transport.Conn{Conn: client}, nil
+}
+
+type testMesh struct {
+	*Mesh
+	network  pipeNetwork
+	messages chan wire.Message
+	refusals chan string
+}
+
+func startMesh(t *testing.T) *testMesh {
+	m := &testMesh{messages: make(chan wire.Message, 100), refusals: make(chan string, 100)}
+	m.Mesh = New(Config{
+		Network: &m.network, MaxMessageBytes: 4 << 20,
+		OnMessage: func(_ string, message wire.Message) { m.messages <- message },
+		OnRefusal: func(name string) { m.refusals <- name },
+	})
+	var running sync.WaitGroup
+	running.Go(func() { _ = m.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	synctest.Wait()
+	return m
+}
+
+func (m *testMesh) sendForward(term uint64, byteCount int) {
+	m.Send("peer", "", wire.Message{Forward: &wire.Forward{Term: term, Batch: make([]byte, byteCount)}})
+}
+
+func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, sizes := startMesh(t), []int{0, 200, 3 << 20, 20_000, 1}
+		for _, size := range sizes {
+			m.sendForward(1, size)
+		}
+		for _, size := range sizes {
+			require.Len(t, (<-m.messages).Forward.Batch, size)
+		}
+	})
+}
+
+func TestSilentBulkConnectionDelaysNoOtherMessageAndIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startMesh(t)
+		m.network.blackholes.Store(true)
+		m.sendForward(1, 0)
+		synctest.Wait()
+		m.Send("peer", "", wire.Message{Control: &wire.Control{}})
+		synctest.Wait()
+		require.Len(t, m.messages, 1)
+		require.NotNil(t, (<-m.messages).Control)
+
+		time.Sleep(pingTimeout)
+		synctest.Wait()
+		m.sendForward(2, 0)
+		require.EqualValues(t, 2, (<-m.messages).Forward.Term)
+		require.Empty(t, m.refusals)
+	})
+}
+
+func TestEndedPeerIsReportedWithoutDelayOrTraffic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startMesh(t)
+		m.sendForward(1, 0)
+		<-m.messages
+		m.network.refuses.Store(true)
+		require.NoError(t, m.network.lastConn.Load().Close())
+		synctest.Wait()
+		require.Len(t, m.refusals, 1)
+	})
+}

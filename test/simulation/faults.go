@@ -1,0 +1,197 @@
+package simulation
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+const (
+	maxBackupCount = 4
+	// SmallMessageBytes is more than any message without commands or a manifest needs.
+	SmallMessageBytes = 1500
+)
+
+// Faults injects random failures into a realm, within the bound under which it promises to lose nothing:
+//
+//   - At most MaxLossCount nodes have lost data and not yet caught up.
+//   - While a loss may be undetectable, those nodes and the ones absent for longer
+//     than the grace period are together at most MaxLossCount.
+type Faults struct {
+	Realm        *Realm
+	MaxLossCount int
+
+	backups map[*Node][]*vfs.Memory
+}
+
+// InjectAny injects or repairs one fault of any kind. The data that it destroys is always known to be lost.
+func (f *Faults) InjectAny() {
+	r, s := f.Realm, f.Realm.Scheduler
+	node, other := f.drawNode(r.Nodes), DrawItem(s, r.Nodes...)
+	shuffled := slices.Clone(r.Nodes)
+	s.Random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	half := len(shuffled) / 2
+	DrawItem(s,
+		node.Kill, node.CutPower, node.Pause, f.cutAllPower,
+		func() { node.ArmPowerLoss(s.Random.IntN(20)) },
+		func() { node.SyncLatency = s.DrawDuration(DrawItem(s, 100*time.Millisecond, 8*time.Second)) },
+		func() { node.FS.SetCapacity(node.FS.UsedBytes() + 1) },
+		func() { r.Network.Block(node.Name, other.Name) },
+		func() { r.Network.Block(other.Name, node.Name) },
+		func() { r.Partition(shuffled[:half], shuffled[half:]) },
+		func() { r.Partition(shuffled[:half], shuffled[half+1:]) },
+		func() { f.dropLargeMessages(node) },
+		func() { f.takeBackup(node) },
+		func() { f.loseData(node, f.wipeDisk, f.restoreCopy, f.truncateWAL) },
+		func() { f.loseData(other, f.wipeDisk, f.restoreCopy, f.truncateWAL) },
+		func() { f.restartWithPowerLoss(other) },
+		other.Repair, other.Repair, other.Repair, other.Repair, r.Network.Heal, r.Network.Heal, f.RepairAll, f.RepairAll,
+	)()
+}
+
+// InjectRollback injects or repairs one fault on victims, which are at most
+// MaxLossCount nodes, or briefly cuts all power. A victim's disk may go back
+// without any local trace. All other nodes must have been serving.
+func (f *Faults) InjectRollback(victims []*Node) {
+	r, victim := f.Realm, f.drawNode(victims)
+	DrawItem(r.Scheduler,
+		victim.Kill, victim.Pause, victim.Repair, victim.Repair, r.Network.Heal,
+		func() { r.Partition([]*Node{victim}, r.Nodes) },
+		func() { f.takeBackup(victim) },
+		func() { f.loseData(victim, f.restoreImage) },
+		func() { f.loseData(victim, f.restoreImage, f.flipWALBit, f.removeWALFile, f.wipeDisk) },
+		func() {
+			f.cutAllPower()
+			f.loseData(victim, f.restoreImage)
+		},
+	)()
+}
+
+// RepairAll repairs every link and machine.
+func (f *Faults) RepairAll() {
+	f.Realm.Network.Heal()
+	for _, node := range f.Realm.Nodes {
+		node.Repair()
+	}
+}
+
+// drawNode prefers the leader.
+func (f *Faults) drawNode(nodes []*Node) *Node {
+	if leader := f.Realm.FindLeader(); slices.Contains(nodes, leader) && f.Realm.Scheduler.DrawBool(0.4) {
+		return leader
+	}
+	return DrawItem(f.Realm.Scheduler, nodes...)
+}
+
+func (f *Faults) cutAllPower() {
+	for _, node := range f.Realm.Nodes {
+		node.CutPower()
+		f.Realm.Scheduler.After(f.Realm.Scheduler.DrawDuration(time.Second), node.Start)
+	}
+}
+
+func (f *Faults) restartWithPowerLoss(node *Node) {
+	node.Kill()
+	node.ArmPowerLoss(f.Realm.Scheduler.Random.IntN(20))
+	node.Start()
+}
+
+func (f *Faults) dropLargeMessages(from *Node) {
+	for _, to := range f.Realm.Nodes {
+		if f.Realm.Scheduler.DrawBool(0.7) {
+			f.Realm.Network.LimitSize(from.Name, to.Name, SmallMessageBytes)
+		}
+	}
+}
+
+// CanLoseData reports whether the bound allows node to lose data now.
+func (f *Faults) CanLoseData(node *Node) bool {
+	lossCount := 0
+	for _, other := range f.Realm.Nodes {
+		if other.DataLost || other == node {
+			lossCount++
+		}
+	}
+	return lossCount <= f.MaxLossCount
+}
+
+// loseData restarts node with its disk changed by one of damages.
+func (f *Faults) loseData(node *Node, damages ...func(*Node) error) {
+	if !f.CanLoseData(node) {
+		return
+	}
+	node.CutPower()
+	node.DataLost = true
+	node.CheckError(DrawItem(f.Realm.Scheduler, damages...)(node))
+	if f.Realm.Scheduler.DrawBool(0.2) {
+		node.ArmPowerLoss(f.Realm.Scheduler.Random.IntN(20))
+	}
+	node.Start()
+}
+
+func (f *Faults) takeBackup(node *Node) {
+	if f.backups == nil {
+		f.backups = map[*Node][]*vfs.Memory{}
+	}
+	backups := append(f.backups[node], node.FS.Crash(nil))
+	f.backups[node] = backups[max(0, len(backups)-maxBackupCount):]
+}
+
+func (f *Faults) wipeDisk(node *Node) error {
+	node.FS = vfs.NewMemory()
+	return nil
+}
+
+func (f *Faults) restoreImage(node *Node) error {
+	if backups := f.backups[node]; len(backups) > 0 {
+		node.FS = DrawItem(f.Realm.Scheduler, backups...).Clone()
+	}
+	return nil
+}
+
+func (f *Faults) restoreCopy(node *Node) error {
+	err := f.restoreImage(node)
+	node.FS = node.FS.Copy()
+	return err
+}
+
+// changeWALFile calls change on a random file of the WAL, if there is one.
+func (f *Faults) changeWALFile(node *Node, change func(path string, file vfs.File, offset int64) error) error {
+	directory := filepath.Join(RaftDirectory, "wal")
+	names, _ := node.FS.List(directory) // A node that never booted has no directory.
+	if len(names) == 0 {
+		return nil
+	}
+	path := filepath.Join(directory, DrawItem(f.Realm.Scheduler, names...))
+	file, err := node.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	size, err := file.Size()
+	if size > 0 {
+		err = change(path, file, f.Realm.Scheduler.Random.Int64N(size))
+	}
+	return errors.Join(err, file.Sync(), file.Close(), node.FS.SyncDir(directory))
+}
+
+func (f *Faults) truncateWAL(node *Node) error {
+	return f.changeWALFile(node, func(_ string, file vfs.File, offset int64) error { return file.Truncate(offset) })
+}
+
+func (f *Faults) removeWALFile(node *Node) error {
+	return f.changeWALFile(node, func(path string, _ vfs.File, _ int64) error { return node.FS.Remove(path) })
+}
+
+func (f *Faults) flipWALBit(node *Node) error {
+	return f.changeWALFile(node, func(_ string, file vfs.File, offset int64) error {
+		value := make([]byte, 1)
+		if _, err := file.ReadAt(value, offset); err != nil {
+			return err
+		}
+		_, err := file.WriteAt([]byte{value[0] ^ 1}, offset)
+		return err
+	})
+}

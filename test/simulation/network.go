@@ -1,0 +1,59 @@
+package simulation
+
+import "time"
+
+// Network carries messages between named nodes.
+type Network struct {
+	// A message takes between Latency and twice that, so messages are reordered.
+	Latency time.Duration
+	// These are the probabilities that a message is lost, delivered twice, or delayed by up to MaxDelay.
+	LossProbability, DuplicateProbability, DelayProbability float64
+	MaxDelay                                                time.Duration
+
+	scheduler *Scheduler
+	// maxBytes has the size of the largest message that each faulty directed link passes.
+	maxBytes map[[2]string]int
+}
+
+// NewNetwork returns a network without faults.
+func NewNetwork(scheduler *Scheduler) *Network {
+	return &Network{Latency: 100 * time.Microsecond, scheduler: scheduler, maxBytes: map[[2]string]int{}}
+}
+
+// LimitSize makes the link in one direction drop messages of more than maxBytes.
+func (n *Network) LimitSize(from, to string, maxBytes int) {
+	n.maxBytes[[2]string{from, to}] = maxBytes
+}
+
+// Block makes the link in one direction drop every message.
+func (n *Network) Block(from, to string) { n.LimitSize(from, to, -1) }
+
+// Unblock repairs the link in one direction.
+func (n *Network) Unblock(from, to string) { delete(n.maxBytes, [2]string{from, to}) }
+
+// Heal repairs all links.
+func (n *Network) Heal() { clear(n.maxBytes) }
+
+// CanDeliver reports whether the link passes a message of byteCount bytes.
+func (n *Network) CanDeliver(from, to string, byteCount int) bool {
+	limit, faulty := n.maxBytes[[2]string{from, to}]
+	return !faulty || byteCount <= limit
+}
+
+// Send schedules zero, one or two calls of deliver.
+func (n *Network) Send(from, to string, byteCount int, deliver func()) {
+	if !n.CanDeliver(from, to, byteCount) || n.scheduler.DrawBool(n.LossProbability) {
+		return
+	}
+	n.scheduler.After(n.drawDelay(), deliver)
+	if n.scheduler.DrawBool(n.DuplicateProbability) {
+		n.scheduler.After(n.drawDelay(), deliver)
+	}
+}
+
+func (n *Network) drawDelay() time.Duration {
+	if n.scheduler.DrawBool(n.DelayProbability) {
+		return n.Latency + n.scheduler.DrawDuration(n.MaxDelay)
+	}
+	return n.Latency + n.scheduler.DrawDuration(n.Latency)
+}
