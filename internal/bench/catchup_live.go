@@ -96,11 +96,10 @@ func (c *catchup) runHQ(result *RealmCatchup) error {
 	stopFaults()
 	c.ReportProgress("all sites are replayable after %.1f s", time.Since(live.healAt).Seconds())
 	live.startSteadyState()
-	c.sleep(c.scenario.SteadyState)
-	live.stop()
 	if _, err := c.barrier.waitForAllSites(siteMeasuredType); err != nil {
 		return err
 	}
+	live.stop()
 	c.ReportProgress("verifying at headquarters")
 	result.VerifiedEvents, err = writer.Ledger.VerifyReplay(c.ctx, driver, c.hq.newReplayRequest())
 	return err

@@ -165,7 +165,7 @@ func (s *catchupSite) measureLiveShipping() error {
 	if s.scenario.SteadyState == 0 {
 		return nil
 	}
-	first, err := s.waitForCurrentEnd()
+	first, err := s.waitForSteadyLag()
 	if err != nil {
 		return err
 	}
@@ -186,6 +186,20 @@ func (s *catchupSite) measureLiveShipping() error {
 	stopFollowing()
 	s.result.Freshness, s.result.LiveBytesPerEvent = freshness.Summarize(), last.computeBytesPerEventSince(first)
 	return err
+}
+
+// waitForSteadyLag returns once the live events that queued behind the backlog
+// have arrived too: each wait for the current end is shorter than the last until then.
+func (s *catchupSite) waitForSteadyLag() (shippingProgress, error) {
+	for previousLag := time.Duration(maxDuration); ; {
+		start := time.Now()
+		progress, err := s.waitForCurrentEnd()
+		lag := time.Since(start)
+		if err != nil || lag >= previousLag {
+			return progress, err
+		}
+		previousLag = lag
+	}
 }
 
 // waitForCurrentEnd is waitForProgress for the last event that the site has now.

@@ -3,6 +3,7 @@ package linkproxy
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"math"
 	"net"
@@ -254,16 +255,38 @@ func TestInvalidSettingsChangeNothing(t *testing.T) {
 	}
 }
 
-func BenchmarkUncappedLink(b *testing.B) {
-	_, route := newTestLink(b)
-	client, server := route.connect()
-	go func() {
-		_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, struct{ io.Reader }{server}, make([]byte, 1<<20))
-	}()
-	chunk := make([]byte, 1<<20)
-	b.SetBytes(int64(len(chunk)))
-	for b.Loop() {
-		_, err := client.Write(chunk)
-		require.NoError(b, err)
+func BenchmarkDeliveredRate(b *testing.B) {
+	for _, mbitPerSecond := range []float64{0, 2, 50, 1000} {
+		b.Run(fmt.Sprint("cap=", mbitPerSecond), func(b *testing.B) {
+			link, route := newTestLink(b)
+			client, server := route.connect()
+			require.NoError(b, link.SetSettings(Settings{UploadMbitPerSecond: mbitPerSecond}))
+			go func() {
+				for chunk, err := make([]byte, 1<<20), error(nil); err == nil; {
+					_, err = client.Write(chunk)
+				}
+			}()
+			buffer, totalBytes := make([]byte, 1<<20), 0
+			for b.Loop() {
+				byteCount, err := server.Read(buffer)
+				require.NoError(b, err)
+				totalBytes += byteCount
+			}
+			b.ReportMetric(float64(totalBytes)*8/1e6/b.Elapsed().Seconds(), "Mbit/s")
+		})
+	}
+}
+
+func BenchmarkRoundTrip(b *testing.B) {
+	for _, milliseconds := range []float64{0, 100} {
+		b.Run(fmt.Sprint("rtt=", milliseconds), func(b *testing.B) {
+			link, route := newTestLink(b)
+			client, server := route.connect()
+			require.NoError(b, link.SetSettings(Settings{RTTMilliseconds: milliseconds}))
+			for b.Loop() {
+				requireDelivery(b, client, server)
+				requireDelivery(b, server, client)
+			}
+		})
 	}
 }
