@@ -179,7 +179,14 @@ func (o *Orchestrator) ListJobs(ctx context.Context, request api.BuildListReques
 	q := o.newQuery(ctx)
 	list.Jobs, list.Next, err = listing[api.JobInfo]{
 		kind: model.KindJob, hasJob: true, describe: describeJob,
-		scan:       q.scanNames(func(state *model.State) iter.Seq[string] { return maps.Keys(state.Jobs) }),
+		scan: q.scanNames(func(state *model.State) iter.Seq[string] {
+			jobs := maps.Clone(state.Jobs)
+			// A list of all realms has each job once, under its publisher.
+			maps.DeleteFunc(jobs, func(_ string, job *model.Job) bool {
+				return request.Realm == api.AllRealms && job.Info.Realm != state.Realm
+			})
+			return maps.Keys(jobs)
+		}),
 		readFields: func(job api.JobInfo) listFields { return listFields{job: job.Name} },
 	}.readPage(q, request)
 	return list, err

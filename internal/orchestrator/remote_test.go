@@ -33,6 +33,8 @@ func TestSiteRunsTheJobsOfTrustedRealmsOnly(t *testing.T) {
 		job := newSiteJob("a/{n}")
 		hq.applyJobs(job)
 		site.build("site/a/1")
+		require.Len(t, call(t, hq.ListJobs, api.BuildListRequest{Realm: api.AllRealms}).Jobs, 1)
+		require.Len(t, call(t, hq.ListJobs, api.BuildListRequest{Realm: "site"}).Jobs, 1)
 		job.Command = []string{"true", "again"}
 		hq.applyJobs(job)
 		run := call(t, hq.GetRun, api.GetRequest{ID: hq.build("site/a/2").RunID})

@@ -27,7 +27,7 @@ type Batch struct {
 	byteCount int
 }
 
-// NewBatch returns an empty Batch for the streams of realm.
+// NewBatch returns an empty Batch for the streams of realm. No other batch that writes one of its streams may have id.
 func NewBatch(realm, id string) *Batch { return &Batch{realm: realm, id: id} }
 
 // Appends returns the argument for api.Store.Append.

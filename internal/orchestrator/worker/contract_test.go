@@ -97,6 +97,17 @@ func TestFailureNamesItsCause(t *testing.T) {
 	require.Contains(t, f.awaitRun("absent").Message, `"no-such-program": executable file not found`)
 }
 
+func TestOneWorkerReportsEveryRunOfAPartition(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	f.startWorker("w")
+	f.startJob("a", `[ $REALMLOG_ATTEMPT = 2 ]`, func(job *api.Job) { job.MaxAttempts, job.RetryBackoff = 2, 1 })
+	f.awaitRun("a")
+	_, err := f.CreateTaint(f.ctx, api.CreateTaintRequest{Partition: "site/a"})
+	require.NoError(t, err)
+	f.awaitOutcomes(model.ReasonExitStatus, "succeeded", model.ReasonExitStatus, "succeeded")
+}
+
 func TestLogIsReadableDuringTheRunAndKeepsItsHeadAndTail(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 0)

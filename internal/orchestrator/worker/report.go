@@ -48,7 +48,7 @@ func (e *execution) reportResult(ctx context.Context, result jobResult) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	batch := model.NewBatch(e.realm, e.nonce+"-"+string(result.State))
+	batch := model.NewBatch(e.realm, model.GenerateNonce())
 	batch.EndRun(e.runID, &e.scheduled, api.StreamExists, result.RunOutcome)
 	e.addChunk(batch, model.KindOutput, model.TypeOutputChunk, result.outputData)
 	e.addChunk(batch, model.KindLog, model.TypeLogChunk, e.log.readRemainder())
