@@ -143,28 +143,29 @@ func (s *LiveSummary) add(realm RealmCatchup) {
 // CatchupResult summarizes a measurement. A figure per site is that of the worst site.
 type CatchupResult struct {
 	Summary
-	Options             CatchupScenario `json:"options"`
-	SiteServers         Usage           `json:"site_servers"`
-	HQServers           *Usage          `json:"hq_servers"`
-	HQDisk              *DiskUsage      `json:"hq_disk"`
-	WorstSite           LiveSummary     `json:"worst_site"`
-	HQ                  LiveSummary     `json:"hq"`
-	ResumeSeconds       float64         `json:"resume_seconds"`
-	LinkUtilization     float64         `json:"link_utilization,omitempty"`
-	ForwardedP99        float64         `json:"forwarded_p99_ms"`
-	FreshnessP99        float64         `json:"freshness_p99_ms"`
-	LiveBytesPerEvent   float64         `json:"live_bytes_per_event"`
-	InjectedFaults      int             `json:"injected_faults"`
-	Elections           uint64          `json:"elections"`
-	LiveRuns            int             `json:"live_runs"`
-	LostLeases          int             `json:"lost_leases"`
-	GateViolations      []string        `json:"gate_violations"`
-	GateHolds           bool            `json:"gate_holds"`
-	BacklogEvents       uint64          `json:"backlog_events"`
-	FastestSiteSeconds  float64         `json:"fastest_site_seconds"`
-	UplinkBytesPerEvent float64         `json:"uplink_bytes_per_event"`
-	EventsPerSecond     float64         `json:"events_per_second"`
-	CatchupSeconds      float64         `json:"catchup_seconds"`
+	Options              CatchupScenario `json:"options"`
+	SiteServers          Usage           `json:"site_servers"`
+	HQServers            *Usage          `json:"hq_servers"`
+	HQDisk               *DiskUsage      `json:"hq_disk"`
+	WorstSite            LiveSummary     `json:"worst_site"`
+	HQ                   LiveSummary     `json:"hq"`
+	ResumeSeconds        float64         `json:"resume_seconds"`
+	LinkUtilization      float64         `json:"link_utilization,omitempty"`
+	ForwardedP99         float64         `json:"forwarded_p99_ms"`
+	ForwardedFailedCount int64           `json:"forwarded_failed_count"`
+	FreshnessP99         float64         `json:"freshness_p99_ms"`
+	LiveBytesPerEvent    float64         `json:"live_bytes_per_event"`
+	InjectedFaults       int             `json:"injected_faults"`
+	Elections            uint64          `json:"elections"`
+	LiveRuns             int             `json:"live_runs"`
+	LostLeases           int             `json:"lost_leases"`
+	GateViolations       []string        `json:"gate_violations"`
+	GateHolds            bool            `json:"gate_holds"`
+	BacklogEvents        uint64          `json:"backlog_events"`
+	FastestSiteSeconds   float64         `json:"fastest_site_seconds"`
+	UplinkBytesPerEvent  float64         `json:"uplink_bytes_per_event"`
+	EventsPerSecond      float64         `json:"events_per_second"`
+	CatchupSeconds       float64         `json:"catchup_seconds"`
 }
 
 // Summarize returns the result of a part that covers all roles.
@@ -201,6 +202,7 @@ func (r *CatchupResult) addSite(site SiteCatchup) {
 	r.ForwardedP99 = max(r.ForwardedP99, site.Forwarded.P99)
 	r.FreshnessP99 = max(r.FreshnessP99, site.Freshness.P99)
 	r.LiveBytesPerEvent = max(r.LiveBytesPerEvent, site.LiveBytesPerEvent)
+	r.ForwardedFailedCount += site.Forwarded.FailedCount
 	r.BacklogEvents += site.BacklogEvents
 	r.InjectedFaults += site.InjectedFaults
 	r.Elections += site.Elections

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,7 +63,19 @@ func buildBinary() (string, error) {
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
+	removeUnusedBinaries(filepath.Dir(directory))
 	return path, nil
+}
+
+// removeUnusedBinaries deletes those of other checkouts that no test has built or reused for a day.
+func removeUnusedBinaries(parentDirectory string) {
+	entries, _ := os.ReadDir(parentDirectory)
+	for _, entry := range entries {
+		path := filepath.Join(parentDirectory, entry.Name(), "realmlog")
+		if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) > 24*time.Hour {
+			_ = os.Remove(path)
+		}
+	}
 }
 
 // registerSourcesWithTestCache lists the source directories. The go command
