@@ -1,9 +1,7 @@
 package storage
 
 import (
-	"bytes"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -49,20 +47,21 @@ func countInBlock(block *eventlog.Block, positions []api.Position) int {
 }
 
 // filterPositions removes, in place, the positions whose events do not satisfy isMatch.
-func (l *Log) filterPositions(positions []api.Position, columns eventlog.Columns, isMatch func(api.Event) bool) ([]api.Position, error) {
+func (l *Log) filterPositions(positions []api.Position, columns eventlog.Columns, isMatch func(block *eventlog.Block, row int) bool) ([]api.Position, error) {
 	var failure atomic.Pointer[error]
 	l.runTasks(positions, func(start, end int) bool {
 		for start < end {
-			block, err := l.ReadBlock(positions[start], columns)
+			err := l.VisitBlock(positions[start], columns, func(block *eventlog.Block) {
+				for range countInBlock(block, positions[start:end]) {
+					if !isMatch(block, int(positions[start]-block.First())) {
+						positions[start] = 0
+					}
+					start++
+				}
+			})
 			if err != nil {
 				failure.Store(new(err))
 				return false
-			}
-			for range countInBlock(block, positions[start:end]) {
-				if !isMatch(block.Event(int(positions[start] - block.First()))) {
-					positions[start] = 0
-				}
-				start++
 			}
 		}
 		return true
@@ -73,7 +72,12 @@ func (l *Log) filterPositions(positions []api.Position, columns eventlog.Columns
 	return slices.DeleteFunc(positions, func(position api.Position) bool { return position == 0 }), nil
 }
 
-func countPayloadBytes(event *api.Event) int { return len(event.Data) + len(event.Metadata) }
+func countPayloadBytes(events []api.Event) (byteCount int) {
+	for eventIndex := range events {
+		byteCount += len(events[eventIndex].Data) + len(events[eventIndex].Metadata)
+	}
+	return byteCount
+}
 
 // loadEvents returns the events at positions, up to the one at which their payloads reach maxBytes.
 func (l *Log) loadEvents(positions []api.Position, maxBytes int) ([]api.Event, error) {
@@ -84,11 +88,11 @@ func (l *Log) loadEvents(positions []api.Position, maxBytes int) ([]api.Event, e
 	var loadedBytes atomic.Int64
 	l.runTasks(positions, func(start, end int) bool {
 		for start < end && loadedBytes.Load() < int64(maxBytes) {
-			count, byteCount, err := l.loadFromBlock(positions[start:end], events[start:end])
+			count, err := l.loadFromBlock(positions[start:end], events[start:end])
 			if err != nil {
 				return false
 			}
-			loadedBytes.Add(int64(byteCount))
+			loadedBytes.Add(int64(countPayloadBytes(events[start : start+count])))
 			start += count
 		}
 		return start == end
@@ -97,11 +101,11 @@ func (l *Log) loadEvents(positions []api.Position, maxBytes int) ([]api.Event, e
 	byteCount := 0
 	for eventIndex := range events {
 		if events[eventIndex].Position == 0 {
-			if _, _, err := l.loadFromBlock(positions[eventIndex:], events[eventIndex:]); err != nil {
+			if _, err := l.loadFromBlock(positions[eventIndex:], events[eventIndex:]); err != nil {
 				return nil, err
 			}
 		}
-		if byteCount += countPayloadBytes(&events[eventIndex]); byteCount >= maxBytes {
+		if byteCount += countPayloadBytes(events[eventIndex : eventIndex+1]); byteCount >= maxBytes {
 			clear(events[eventIndex+1:])
 			return events[:eventIndex+1], nil
 		}
@@ -109,21 +113,53 @@ func (l *Log) loadEvents(positions []api.Position, maxBytes int) ([]api.Event, e
 	return events, nil
 }
 
-// loadFromBlock fills events for the leading positions that are in one block.
-func (l *Log) loadFromBlock(positions []api.Position, events []api.Event) (count, byteCount int, err error) {
+// minDenseCount events among twice as many positions make a read dense.
+const minDenseCount = 32
+
+// loadFromBlock fills events for the leading positions that are in one block,
+// and returns their count. A dense read goes through the cache, because the next
+// page and other replays need the same blocks. A sparse read decodes only its
+// own events, so that its page does not keep a whole block in memory for each.
+func (l *Log) loadFromBlock(positions []api.Position, events []api.Event) (int, error) {
+	if len(positions) < minDenseCount || measureDistance(positions[0], positions[minDenseCount-1]) >= 2*minDenseCount {
+		return l.loadSparse(positions, events)
+	}
 	block, err := l.ReadBlock(positions[0], eventlog.AllColumns)
 	if err != nil {
-		return 0, 0, err
+		return 0, err
 	}
-	count = countInBlock(block, positions)
+	count := countInBlock(block, positions)
 	for eventIndex, position := range positions[:count] {
-		event := &events[eventIndex]
-		*event = block.Event(int(position - block.First()))
-		if count < block.Len()/2 {
-			event.Stream, event.ID, event.Type = strings.Clone(event.Stream), strings.Clone(event.ID), strings.Clone(event.Type)
-			event.Data, event.Metadata = bytes.Clone(event.Data), bytes.Clone(event.Metadata)
-		}
-		byteCount += countPayloadBytes(event)
+		events[eventIndex] = block.Event(int(position - block.First()))
 	}
-	return count, byteCount, nil
+	return count, nil
+}
+
+func measureDistance(a, b api.Position) api.Position { return max(a, b) - min(a, b) }
+
+// loadSparse is eventlog.Log.ReadSparse for positions in either direction.
+func (l *Log) loadSparse(positions []api.Position, events []api.Event) (int, error) {
+	if len(positions) == 1 || positions[0] < positions[1] {
+		return l.ReadSparse(positions, events)
+	}
+	count := 1
+	if positions[0]-positions[1] < taskPositions {
+		err := l.VisitBlock(positions[0], eventlog.Headers, func(block *eventlog.Block) { count = countInBlock(block, positions) })
+		if err != nil {
+			return 0, err
+		}
+	}
+	ascending := slices.Clone(positions[:count])
+	slices.Reverse(ascending)
+	// One call suffices unless the log was truncated and rewritten meanwhile.
+	for start := 0; start < count; {
+		loadedCount, err := l.ReadSparse(ascending[start:], events[start:])
+		if err != nil {
+			clear(events[:start])
+			return 0, err
+		}
+		start += loadedCount
+	}
+	slices.Reverse(events[:count])
+	return count, nil
 }

@@ -44,9 +44,8 @@ type Log struct {
 	source          *indexSource
 	readConcurrency int
 
-	// writeMutex is held while the event log and the index differ, and guards entries.
+	// writeMutex is held while the event log and the index differ.
 	writeMutex sync.Mutex
-	entries    []index.Entry
 }
 
 // Open opens or creates the log in directory. It starts no goroutine.
@@ -75,8 +74,8 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 // EventLog returns the event log, for reading, syncing and repair.
 func (l *Log) EventLog() *eventlog.Log { return l.Log }
 
-// entryBatchCount bounds the memory of Log.entries.
-const entryBatchCount = 256
+// entryBatchCount bounds the size of a pooled buffer of entries.
+const entryBatchCount = 512
 
 // Append is eventlog.Log.Append. The versions of each stream must be consecutive.
 func (l *Log) Append(events []api.Event) error {
@@ -87,12 +86,14 @@ func (l *Log) Append(events []api.Event) error {
 		return err
 	}
 	for batch := range slices.Chunk(events, entryBatchCount) {
-		l.entries = l.entries[:0]
-		for eventIndex := range batch {
-			l.entries = l.source.appendEntry(l.entries, &batch[eventIndex])
-		}
-		l.index.Append(l.entries)
-		clear(l.entries)
+		useEntryBuffer(func(entries []index.Entry) []index.Entry {
+			for eventIndex := range batch {
+				event := &batch[eventIndex]
+				entries = l.source.appendEntry(entries, event.Stream, event.Type, event.ID, Head{Version: event.Version, Sealed: event.Seal})
+			}
+			l.index.Append(entries)
+			return entries
+		})
 	}
 	return nil
 }

@@ -39,10 +39,9 @@ type RangePage struct {
 // A stream prefix is resolved in one of two ways. Posting lists cost a constant
 // per matching stream, and headers a constant per event in the range. A search
 // starts with the lists. If the prefix has more than narrowStreamCount streams,
-// it reads headers instead, for as long as one event in maxScanRatio matches.
+// it reads headers instead, for as long as one event in index.MaxScanRatio matches.
 const (
 	narrowStreamCount = 2048
-	maxScanRatio      = 32
 	// minBatchCount is the least count of candidates requested from the index,
 	// and so the size of the sample that decides between the two.
 	minBatchCount = 1024
@@ -104,8 +103,8 @@ func (l *Log) narrowToTimes(query *index.Query, filter api.Filter) error {
 // seekTimeWithin is SeekTime clamped to first and last+1. It tests those ends
 // first, so that later pages and polls do not search the whole log.
 func (l *Log) seekTimeWithin(first, last api.Position, target time.Time) (api.Position, error) {
-	endsBefore, err := l.filterPositions([]api.Position{first, last}, eventlog.Headers, func(event api.Event) bool {
-		return event.Time.Before(target)
+	endsBefore, err := l.filterPositions([]api.Position{first, last}, eventlog.Headers, func(block *eventlog.Block, row int) bool {
+		return block.Event(row).Time.Before(target)
 	})
 	switch {
 	case err == nil && len(endsBefore) == 0:
@@ -125,11 +124,11 @@ func (l *Log) findMatches(query *index.Query) ([]api.Position, error) {
 		query.Advance(all.CoveredCount)
 		return all.Positions, nil
 	}
-	isMatch := func(event api.Event) bool {
-		return strings.HasPrefix(event.Stream, query.StreamPrefix) && (len(query.Types) == 0 || slices.Contains(query.Types, event.Type))
+	isMatch := func(block *eventlog.Block, row int) bool {
+		return strings.HasPrefix(block.Stream(row), query.StreamPrefix) && (len(query.Types) == 0 || slices.Contains(query.Types, block.Type(row)))
 	}
 	var matches []api.Position
-	testedCount, maxStreams := 0, narrowStreamCount
+	testedCount, maxStreams, isScanFinal := 0, narrowStreamCount, false
 	for range maxSearchSteps {
 		step := *query
 		step.MaxPositions, step.MaxStreams = max(minBatchCount, query.MaxPositions-len(matches)), maxStreams
@@ -146,10 +145,11 @@ func (l *Log) findMatches(query *index.Query) ([]api.Position, error) {
 		if query.First > query.Last || len(matches) >= query.MaxPositions || testedCount >= maxTestedCount {
 			break
 		}
-		if candidates.ExceedsMaxStreams {
-			maxStreams = math.MaxInt
-			if len(candidates.Positions)*maxScanRatio >= min(candidates.CoveredCount, step.MaxPositions) {
-				maxStreams = 0
+		if candidates.IgnoresPrefix {
+			// If the index declines even without a limit, it is not asked again.
+			isScanFinal, maxStreams = isScanFinal || maxStreams == math.MaxInt, 0
+			if !isScanFinal && len(candidates.Positions)*index.MaxScanRatio < min(candidates.CoveredCount, step.MaxPositions) {
+				maxStreams = math.MaxInt
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"sync"
+
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/storage/index"
@@ -27,22 +29,32 @@ func newIndexSource(events *eventlog.Log, options Options) *indexSource {
 // clipName protects the index from an invalid event in another realm's log.
 func clipName(name string) string { return name[:min(len(name), index.MaxNameBytes)] }
 
-func (s *indexSource) appendEntry(entries []index.Entry, event *api.Event) []index.Entry {
-	entry := index.Entry{Stream: clipName(event.Stream), Type: clipName(event.Type), Head: Head{Version: event.Version, Sealed: event.Seal}}
+func (s *indexSource) appendEntry(entries []index.Entry, stream, eventType, id string, head Head) []index.Entry {
+	entries = append(entries, index.Entry{Stream: clipName(stream), Type: clipName(eventType), Head: head})
 	if s.columns&eventlog.IDs != 0 {
-		entry.IDHash = s.hashID(event.Stream, api.CanonicalEventID(event.ID))
+		entries[len(entries)-1].IDHash = s.hashID(stream, api.CanonicalEventID(id))
 	}
-	return append(entries, entry)
+	return entries
 }
 
-func (s *indexSource) ReadEntries(first api.Position, entries []index.Entry) ([]index.Entry, error) {
-	block, err := s.ReadBlock(first, s.columns)
-	if err != nil {
-		return nil, err
-	}
-	for eventIndex := int(first - block.First()); eventIndex < block.Len(); eventIndex++ {
-		event := block.Event(eventIndex)
-		entries = s.appendEntry(entries, &event)
-	}
-	return entries, nil
+var entryPool = sync.Pool{New: func() any { return new([]index.Entry) }}
+
+// useEntryBuffer lends an empty buffer to use, which returns it with what it has appended.
+func useEntryBuffer(use func([]index.Entry) []index.Entry) {
+	buffer := entryPool.Get().(*[]index.Entry)
+	*buffer = use((*buffer)[:0])
+	clear(*buffer)
+	entryPool.Put(buffer)
+}
+
+func (s *indexSource) VisitEntries(first api.Position, visit func([]index.Entry)) error {
+	return s.VisitBlock(first, s.columns, func(block *eventlog.Block) {
+		useEntryBuffer(func(entries []index.Entry) []index.Entry {
+			for row := int(first - block.First()); row < block.Len(); row++ {
+				entries = s.appendEntry(entries, block.Stream(row), block.Type(row), block.ID(row), Head{Version: block.Version(row), Sealed: block.Seal(row)})
+			}
+			visit(entries)
+			return entries
+		})
+	})
 }

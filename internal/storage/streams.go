@@ -20,8 +20,8 @@ func (l *Log) FindEvent(stream, id string) (api.Event, bool, error) {
 	id = api.CanonicalEventID(id)
 	positions, err := l.index.FindID(l.source.hashID(stream, id))
 	if err == nil && len(positions) > 0 {
-		positions, err = l.filterPositions(positions, eventlog.Headers|eventlog.IDs, func(event api.Event) bool {
-			return event.Stream == stream && api.CanonicalEventID(event.ID) == id
+		positions, err = l.filterPositions(positions, eventlog.Headers|eventlog.IDs, func(block *eventlog.Block, row int) bool {
+			return block.Stream(row) == stream && api.CanonicalEventID(block.ID(row)) == id
 		})
 	}
 	if err != nil || len(positions) == 0 {

@@ -32,7 +32,7 @@ func (*countingSource) MarkAt(position api.Position) (event.Mark, error) {
 	return event.Mark{Position: position}, nil
 }
 
-func (*countingSource) ReadEntries(api.Position, []Entry) ([]Entry, error) { return nil, errNotIndexed }
+func (*countingSource) VisitEntries(api.Position, func([]Entry)) error { return errNotIndexed }
 
 const streamNameBytes = len("site-01/sensor-1000000")
 

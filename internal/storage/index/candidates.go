@@ -15,7 +15,8 @@ type Query struct {
 	Types []string
 	// MaxPositions is positive and bounds the length of the result.
 	MaxPositions int
-	// MaxStreams bounds the count of posting lists that are visited for StreamPrefix.
+	// MaxStreams bounds the count of posting lists that are visited for
+	// StreamPrefix. A long list counts as several.
 	MaxStreams int
 }
 
@@ -27,8 +28,8 @@ type Candidates struct {
 	CoveredCount int
 	// Exact is true if all Positions match. Otherwise the caller must test them.
 	Exact bool
-	// ExceedsMaxStreams is true if StreamPrefix was ignored, because it matches too many streams.
-	ExceedsMaxStreams bool
+	// IgnoresPrefix is true if StreamPrefix matches too much for its posting lists to be used.
+	IgnoresPrefix bool
 }
 
 // CountPositions returns the length of the range.
@@ -128,18 +129,24 @@ func (c *collector) addList(cursor *treeCursor, key []byte, from api.Position) {
 	}
 }
 
-// listsPerBlock is the count of posting lists that cost as much to visit as the headers of one block.
-const listsPerBlock = 256
+const (
+	// MaxScanRatio is the count of events per match up to which testing headers is cheaper than merging posting lists.
+	MaxScanRatio = 8
+	// listsPerBlock short posting lists cost as much to visit as the headers of one block.
+	listsPerBlock = 512
+	// listsPerLongList short posting lists cost as much as one that needs seeks.
+	listsPerLongList = 16
+)
 
 // addPrefix adds the lists of the streams with query.StreamPrefix. It gives up
-// and returns false after query.MaxStreams lists, or when reading the headers
-// of the whole range would be cheaper.
+// and returns false at query.MaxStreams, or when testing headers is cheaper,
+// because the range is short or the matches are dense.
 func (c *collector) addPrefix(cursor *treeCursor) bool {
 	remaining := min(c.query.MaxStreams, c.query.CountPositions()+listsPerBlock)
 	prefix := makeKey(streamKind, c.query.StreamPrefix)
 	var key []byte
 	for cursor.seekForward(prefix, 0, 0); cursor.isAtPrefix(prefix); remaining-- {
-		if remaining <= 0 {
+		if remaining <= 0 || len(c.positions)*MaxScanRatio > c.query.CountPositions()+listsPerBlock {
 			return false
 		}
 		key = append(key[:0], cursor.entry.key...)
@@ -147,6 +154,7 @@ func (c *collector) addPrefix(cursor *treeCursor) bool {
 		if cursor.next(); cursor.isAtKey(key) {
 			c.addList(cursor, key, cursor.chunk.first)
 			cursor.skipKey(key)
+			remaining -= listsPerLongList
 		}
 	}
 	return true

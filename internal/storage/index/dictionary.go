@@ -62,6 +62,16 @@ func (d *dictionary) addEvent(name string, hash uint64) nameID {
 	return id
 }
 
+// tryRepeatLastName is addEvent if name is that of the last event, and otherwise returns false.
+func (d *dictionary) tryRepeatLastName(name string) bool {
+	count := len(d.eventNames)
+	if count == 0 || string(d.lookupName(d.eventNames[count-1])) != name {
+		return false
+	}
+	d.eventNames = appendDoubling(d.eventNames, d.eventNames[count-1])
+	return true
+}
+
 func (d *dictionary) countBytes() int {
 	return 8*len(d.table.slots) + cap(d.names) + 4*cap(d.nameEnds) + 4*cap(d.eventNames)
 }
@@ -90,8 +100,11 @@ func (d *dictionary) sortFromByte(words []uint64, offset int) {
 	}
 	for wordIndex, word := range words {
 		var digits [4]byte
-		name := d.lookupName(nameID(word))
-		copy(digits[:], name[min(offset, len(name)):])
+		if name := d.lookupName(nameID(word)); offset+4 <= len(name) {
+			digits = [4]byte(name[offset:])
+		} else if offset < len(name) {
+			copy(digits[:], name[offset:])
+		}
 		words[wordIndex] = uint64(binary.BigEndian.Uint32(digits[:]))<<32 | uint64(nameID(word))
 	}
 	slices.Sort(words)
@@ -105,25 +118,33 @@ func (d *dictionary) sortFromByte(words []uint64, offset int) {
 	}
 }
 
-// visitPostingLists calls visit for each name in byte order, with the ascending offsets of its events.
-func (d *dictionary) visitPostingLists(visit func(id nameID, offsets []uint32)) {
-	ids := d.sortNames()
-	ends := make([]uint32, len(ids))
+// postingLists has, for each name of a dictionary in byte order, the ascending offsets of its events.
+type postingLists struct {
+	ids []nameID
+	// The list of ids[rank] is offsets[starts[rank]:starts[rank+1]].
+	starts, offsets []uint32
+}
+
+func (p *postingLists) selectOffsets(rank int) []uint32 {
+	return p.offsets[p.starts[rank]:p.starts[rank+1]]
+}
+
+// buildPostingLists is a counting sort of the events by name.
+func (d *dictionary) buildPostingLists() postingLists {
+	lists := postingLists{ids: d.sortNames(), starts: make([]uint32, len(d.nameEnds)+1), offsets: make([]uint32, len(d.eventNames))}
+	// cursors has first the event count of each name, and then the index of its next posting.
+	cursors := make([]uint32, len(d.nameEnds))
 	for _, id := range d.eventNames {
-		ends[id]++
+		cursors[id]++
 	}
 	start := uint32(0)
-	for _, id := range ids {
-		start, ends[id] = start+ends[id], start
+	for rank, id := range lists.ids {
+		start, cursors[id] = start+cursors[id], start
+		lists.starts[rank+1] = start
 	}
-	offsets := make([]uint32, len(d.eventNames))
 	for offset, id := range d.eventNames {
-		offsets[ends[id]] = uint32(offset)
-		ends[id]++
+		lists.offsets[cursors[id]] = uint32(offset)
+		cursors[id]++
 	}
-	start = 0
-	for _, id := range ids {
-		visit(id, offsets[start:ends[id]])
-		start = ends[id]
-	}
+	return lists
 }

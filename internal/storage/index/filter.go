@@ -5,7 +5,10 @@ import "math/bits"
 const (
 	// filterBitsPerKey gives about 1% false positives. See journal/event-id-index.md.
 	filterBitsPerKey = 10
-	filterBlockWords = 8
+	// smallRunBitsPerKey gives about 0.2%.
+	smallRunBitsPerKey = 14
+	maxSmallRunEvents  = 1 << 23
+	filterBlockWords   = 8
 )
 
 // filter is a split-block Bloom filter: a key sets one bit in each word of one
@@ -19,9 +22,14 @@ type probe struct {
 	masks [filterBlockWords]uint64
 }
 
-func (p *probe) setHash(hash uint64) {
+// computePattern returns one byte for each word of a block. Its low 6 bits select a bit.
+func computePattern(hash uint64) uint64 {
 	high, low := bits.Mul64(hash^0x2d358dccaa6c78a5, 0x9e3779b97f4a7c15)
-	pattern := high ^ low
+	return high ^ low
+}
+
+func (p *probe) setHash(hash uint64) {
+	pattern := computePattern(hash)
 	p.hash = hash
 	for wordIndex := range p.masks {
 		p.masks[wordIndex] = 1 << (pattern & 63)
@@ -29,7 +37,18 @@ func (p *probe) setHash(hash uint64) {
 	}
 }
 
-func countFilterBlocks(keyCount int) int { return keyCount*filterBitsPerKey/(64*filterBlockWords) + 1 }
+func countFilterBlocks(keyCount, bitsPerKey int) int {
+	return keyCount*bitsPerKey/(64*filterBlockWords) + 1
+}
+
+// countIDFilterBlocks is part of the file format. A false positive costs the
+// same in every run, so small runs, where bits are cheap, get more of them.
+func countIDFilterBlocks(eventCount int) int {
+	if eventCount <= maxSmallRunEvents {
+		return countFilterBlocks(eventCount, smallRunBitsPerKey)
+	}
+	return countFilterBlocks(eventCount, filterBitsPerKey)
+}
 
 func newFilter(blockCount int) filter {
 	return filter{allocateRegion[uint64](blockCount * filterBlockWords)}
@@ -40,24 +59,27 @@ const maxShrinkFactor = 24
 
 // newShrinkableFilter returns a filter for at most keyCount keys on which shrink can be called.
 func newShrinkableFilter(keyCount int) filter {
-	return newFilter((countFilterBlocks(keyCount)/maxShrinkFactor + 1) * maxShrinkFactor)
+	return newFilter((countFilterBlocks(keyCount, filterBitsPerKey)/maxShrinkFactor + 1) * maxShrinkFactor)
+}
+
+// selectOffset returns the index of the first word of the block of hash.
+func (f *filter) selectOffset(hash uint64) uint64 {
+	blockIndex, _ := bits.Mul64(hash, uint64(len(f.items)/filterBlockWords))
+	return blockIndex * filterBlockWords
 }
 
 func (f *filter) selectBlock(hash uint64) *[filterBlockWords]uint64 {
-	blockIndex, _ := bits.Mul64(hash, uint64(len(f.items)/filterBlockWords))
-	return (*[filterBlockWords]uint64)(f.items[blockIndex*filterBlockWords:])
+	return (*[filterBlockWords]uint64)(f.items[f.selectOffset(hash):])
 }
 
 func (f *filter) add(hash uint64) {
-	var p probe
-	p.setHash(hash)
-	block := f.selectBlock(hash)
+	block, pattern := f.selectBlock(hash), computePattern(hash)
 	for wordIndex := range block {
-		block[wordIndex] |= p.masks[wordIndex]
+		block[wordIndex] |= 1 << (pattern & 63)
+		pattern >>= 8
 	}
 }
 
-// mayContain has no branch per word, so that the cache misses of consecutive calls overlap.
 func (f *filter) mayContain(p *probe) bool {
 	b, m := f.selectBlock(p.hash), &p.masks
 	return m[0]&^b[0]|m[1]&^b[1]|m[2]&^b[2]|m[3]&^b[3]|m[4]&^b[4]|m[5]&^b[5]|m[6]&^b[6]|m[7]&^b[7] == 0
@@ -66,7 +88,7 @@ func (f *filter) mayContain(p *probe) bool {
 // shrink reduces the filter to about the size that its actual keyCount needs.
 func (f *filter) shrink(keyCount int) {
 	blockCount := len(f.items) / filterBlockWords
-	factor := min(maxShrinkFactor, blockCount/countFilterBlocks(keyCount))
+	factor := min(maxShrinkFactor, blockCount/countFilterBlocks(keyCount, filterBitsPerKey))
 	for factor > 1 && blockCount%factor != 0 {
 		factor--
 	}

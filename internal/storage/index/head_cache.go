@@ -33,6 +33,7 @@ const (
 	// headRecordOverhead is the length byte before a name and the packedHead after it.
 	headRecordOverhead = 1 + 8
 	minHeadCacheBytes  = 16 << 10
+	growthStepBytes    = 512
 )
 
 // headCache maps stream names to their heads at the end of the log, so that an
@@ -45,6 +46,9 @@ const (
 type headCache struct {
 	buckets             region[byte]
 	usedBytes, maxBytes int
+	// larger replaces buckets once touchedBytes reaches its size.
+	larger       region[byte]
+	touchedBytes int
 }
 
 func (c *headCache) selectBucket(stream string) []byte {
@@ -68,6 +72,7 @@ func (c *headCache) get(stream string) (Head, bool) {
 		return absentHead, false
 	}
 	bucket := c.selectBucket(stream)
+	prefetchBucket(bucket)
 	offset, found := findHeadRecord(bucket, stream)
 	if !found {
 		return absentHead, false
@@ -80,8 +85,7 @@ func (c *headCache) put(stream string, head Head) {
 		return
 	}
 	if size := len(c.buckets.items); 2*c.usedBytes >= size && size < c.maxBytes {
-		c.clear()
-		c.buckets = allocateRegion[byte](c.selectLargerSize(size))
+		c.advanceGrowth()
 	}
 	bucket := c.selectBucket(stream)
 	offset, found := findHeadRecord(bucket, stream)
@@ -89,6 +93,19 @@ func (c *headCache) put(stream string, head Head) {
 		offset = c.insertRecord(bucket, offset, stream)
 	}
 	binary.LittleEndian.PutUint64(bucket[offset:], uint64(head.pack()))
+}
+
+// advanceGrowth touches the next growthStepBytes of the larger table. Used at
+// once, it would take all its page faults within a few appends.
+func (c *headCache) advanceGrowth() {
+	if c.larger.items == nil {
+		c.larger, c.touchedBytes = allocateRegion[byte](c.selectLargerSize(len(c.buckets.items))), 0
+	}
+	c.larger.items[c.touchedBytes] = 0
+	if c.touchedBytes += growthStepBytes; c.touchedBytes >= len(c.larger.items) || c.buckets.items == nil {
+		c.buckets.free()
+		*c = headCache{buckets: c.larger, maxBytes: c.maxBytes}
+	}
 }
 
 // selectLargerSize returns the next size after size in the series maxBytes/4^n.
@@ -116,5 +133,6 @@ func (c *headCache) insertRecord(bucket []byte, end int, stream string) int {
 
 func (c *headCache) clear() {
 	c.buckets.free()
+	c.larger.free()
 	c.usedBytes = 0
 }

@@ -32,8 +32,9 @@ type Entry struct {
 type Source interface {
 	End() api.Position
 	MarkAt(position api.Position) (event.Mark, error)
-	// ReadEntries appends the entries of one or more consecutive events to buffer, starting at first.
-	ReadEntries(first api.Position, buffer []Entry) ([]Entry, error)
+	// VisitEntries calls visit once, with the entries of one or more consecutive
+	// events from first on. They are valid only during the call.
+	VisitEntries(first api.Position, visit func([]Entry)) error
 }
 
 // Options configures an Index.
@@ -83,8 +84,6 @@ type Index struct {
 	// frozenCountAtFailure, guarded by flushMutex, keeps the writer from repeating
 	// a failed flush before it has filled another memtable.
 	frozenCountAtFailure int64
-	// entryBuffer belongs to the writer.
-	entryBuffer []Entry
 
 	// mutex is never held during I/O.
 	mutex sync.Mutex
@@ -152,16 +151,13 @@ func (x *Index) appendBatch(entries []Entry) int {
 // read become a gap, so the error surfaces in the queries that need them.
 func (x *Index) CatchUp() {
 	for end := x.source.End(); x.End() < end && !x.closed.Load(); {
-		entries, err := x.source.ReadEntries(x.End()+1, x.entryBuffer[:0])
-		if err != nil {
+		if err := x.source.VisitEntries(x.End()+1, x.Append); err != nil {
 			x.mutex.Lock()
 			x.invalidateHeads()
 			x.setSpans(appendGap(slices.Clip(x.spans), end))
 			x.mutex.Unlock()
 			return
 		}
-		x.Append(entries)
-		x.entryBuffer = entries
 	}
 }
 

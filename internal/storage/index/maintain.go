@@ -184,17 +184,16 @@ func (x *Index) loadOrRebuild(missing *gap) (span, error) {
 	}
 	table := newMemtable(missing.first)
 	eventCount := min(missing.countEvents(), x.resources.options.MemtableEvents)
-	var entries []Entry
-	for table.countEvents() < eventCount && !table.frozen {
-		var err error
-		if entries, err = x.source.ReadEntries(table.bounds().last+1, entries[:0]); err != nil {
-			if table.countEvents() == 0 {
-				return nil, err
-			}
-			break
-		}
+	addEntries := func(entries []Entry) {
 		table.add(entries[:min(len(entries), eventCount-table.countEvents())], x.indexIDs)
 		table.frozen = x.resources.isFull(table)
+	}
+	var err error
+	for err == nil && table.countEvents() < eventCount && !table.frozen {
+		err = x.source.VisitEntries(table.bounds().last+1, addEntries)
+	}
+	if table.countEvents() == 0 {
+		return nil, err
 	}
 	return table, nil
 }

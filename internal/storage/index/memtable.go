@@ -67,20 +67,32 @@ func (m *memtable) add(entries []Entry, indexIDs bool) {
 			m.ids.insert(entries[entryIndex].IDHash&^idOffsetMask | uint64(m.countEvents()+entryIndex+1))
 		}
 	}
-	for entryIndex := range entries {
-		entry := &entries[entryIndex]
+	var hashes [prefetchCount]uint64
+	for batch := range slices.Chunk(entries, prefetchCount) {
+		for entryIndex := range batch {
+			hashes[entryIndex] = hashName(batch[entryIndex].Stream)
+		}
+		m.prefetchHashes(hashes[:len(batch)])
+		for entryIndex := range batch {
+			m.addEvent(&batch[entryIndex], hashes[entryIndex])
+		}
+	}
+}
+
+func (m *memtable) addEvent(entry *Entry, streamHash uint64) {
+	if !m.types.tryRepeatLastName(entry.Type) {
 		m.types.addEvent(entry.Type, hashName(entry.Type))
-		id := m.streams.addEvent(entry.Stream, hashName(entry.Stream))
-		if int(id) == len(m.states) {
-			m.states = appendDoubling(m.states, streamState{})
-		}
-		state := &m.states[id]
-		previousOffset := state.lastOffset
-		*state = streamState{head: entry.Head.pack(), lastOffset: uint32(m.countEvents()), eventCount: state.eventCount + 1}
-		m.previousOffsets = appendDoubling(m.previousOffsets, previousOffset)
-		if state.eventCount%skipInterval == 0 {
-			m.skipOffsets[id] = append(m.skipOffsets[id], state.lastOffset)
-		}
+	}
+	id := m.streams.addEvent(entry.Stream, streamHash)
+	if int(id) == len(m.states) {
+		m.states = appendDoubling(m.states, streamState{})
+	}
+	state := &m.states[id]
+	previousOffset := state.lastOffset
+	*state = streamState{head: entry.Head.pack(), lastOffset: uint32(m.countEvents()), eventCount: state.eventCount + 1}
+	m.previousOffsets = appendDoubling(m.previousOffsets, previousOffset)
+	if state.eventCount%skipInterval == 0 {
+		m.skipOffsets[id] = append(m.skipOffsets[id], state.lastOffset)
 	}
 }
 
@@ -186,13 +198,22 @@ func (m *memtable) findCandidates(query Query) (Candidates, error) {
 	}
 	m.mutex.Unlock()
 
-	if len(query.Types) > 0 && len(typeIDs) == 0 {
+	prefix := []byte(query.StreamPrefix)
+	hasPrefix := func(id nameID) bool { return len(prefix) == 0 || bytes.HasPrefix(streams.lookupName(id), prefix) }
+	mayMatch := len(query.Types) == 0 || len(typeIDs) > 0
+	if mayMatch && len(prefix) > 0 && query.CountPositions() > len(streams.nameEnds) {
+		// For a long range it is cheaper to test each name once.
+		matches := make([]bool, len(streams.nameEnds))
+		for id := range matches {
+			matches[id] = hasPrefix(nameID(id))
+		}
+		hasPrefix, mayMatch = func(id nameID) bool { return matches[id] }, slices.Contains(matches, true)
+	}
+	if !mayMatch {
 		return Candidates{CoveredCount: query.CountPositions(), Exact: true}, nil
 	}
-	prefix := []byte(query.StreamPrefix)
 	return query.scan(func(position api.Position) bool {
 		offset := position - m.first
-		return (len(typeIDs) == 0 || slices.Contains(typeIDs, eventTypes[offset])) &&
-			(len(prefix) == 0 || bytes.HasPrefix(streams.lookupName(streams.eventNames[offset]), prefix))
+		return (len(typeIDs) == 0 || slices.Contains(typeIDs, eventTypes[offset])) && hasPrefix(streams.eventNames[offset])
 	}), nil
 }

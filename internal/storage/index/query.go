@@ -150,6 +150,7 @@ func (x *Index) findID(hash uint64) (positions []api.Position, err error) {
 	p.setHash(hash)
 	pageRanges := make([]idPageRange, 0, 2)
 	x.mutex.Lock()
+	prefetchID(x.spans, hash)
 	for _, candidate := range x.spans {
 		switch candidate := candidate.(type) {
 		case *run:

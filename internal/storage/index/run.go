@@ -42,7 +42,7 @@ func (f *footer) countPages() int {
 	}
 	idPageCount := countWordPages(f.countEvents())
 	return f.treePageCount + idPageCount + countWordPages(idPageCount) +
-		countWordPages(countFilterBlocks(f.countEvents())*filterBlockWords) + countWordPages(f.streamFilterBlocks*filterBlockWords)
+		countWordPages(countIDFilterBlocks(f.countEvents())*filterBlockWords) + countWordPages(f.streamFilterBlocks*filterBlockWords)
 }
 
 func (f *footer) computeSalt() uint32 {
@@ -159,7 +159,7 @@ func (r *run) newCursor() *treeCursor {
 
 func (r *run) allocateIDSections() {
 	r.fences = allocateRegion[uint64](countWordPages(r.countEvents()))
-	r.idFilter = newFilter(countFilterBlocks(r.countEvents()))
+	r.idFilter = newFilter(countIDFilterBlocks(r.countEvents()))
 }
 
 // listResidentSections returns the sections that stay in memory, in file order.

@@ -85,6 +85,6 @@ func (r *run) findCandidates(query Query) (Candidates, error) {
 	} else {
 		result = best.makeCandidates()
 	}
-	result.Exact, result.ExceedsMaxStreams = isComplete && (!hasPrefix || !hasTypes), !isComplete
+	result.Exact, result.IgnoresPrefix = isComplete && (!hasPrefix || !hasTypes), !isComplete
 	return result, r.wrapError(cursor.err)
 }

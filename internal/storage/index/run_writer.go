@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -30,7 +31,8 @@ type runWriter struct {
 	// pending is the incomplete last chunk of key.
 	key, value []byte
 	pending    chunk
-	idPage     []uint64
+	// streamHashes are not yet in the stream filter, and idPage is not yet written.
+	streamHashes, idPage []uint64
 }
 
 // addChunk copies its arguments and joins small adjacent chunks of one key.
@@ -51,6 +53,23 @@ func (w *runWriter) addChunk(key []byte, next *chunk) {
 	}
 }
 
+// addList adds the positions at offsets from base. For a type, head is absentHead.
+func (w *runWriter) addList(key []byte, base api.Position, offsets []uint32, head Head) {
+	var buffer [maxChunkDeltaBytes]byte
+	for len(offsets) > 0 {
+		deltas, count := buffer[:0], 1
+		for ; count < len(offsets) && len(deltas)+binary.MaxVarintLen32 <= maxChunkDeltaBytes; count++ {
+			deltas = binary.AppendUvarint(deltas, uint64(offsets[count]-offsets[count-1]))
+		}
+		next := chunk{first: base + api.Position(offsets[0]), last: base + api.Position(offsets[count-1]), count: count, deltas: deltas}
+		if head != absentHead {
+			next.firstVersion, next.sealed = head.Version-api.Version(len(offsets)-1), head.Sealed && count == len(offsets)
+		}
+		w.addChunk(key, &next)
+		offsets = offsets[count:]
+	}
+}
+
 // recordStream is called while w.key is still the previous key.
 func (w *runWriter) recordStream(key []byte) {
 	r := w.run
@@ -60,8 +79,18 @@ func (w *runWriter) recordStream(key []byte) {
 		r.commonPrefix = r.commonPrefix[:countSharedBytes(w.key[1:][:len(r.commonPrefix)], key[1:])]
 	}
 	if r.streamFilter.items != nil {
-		r.streamFilter.add(xxh3.Hash(key[1:]))
+		if w.streamHashes = append(w.streamHashes, xxh3.Hash(key[1:])); len(w.streamHashes) == prefetchCount {
+			w.addStreamHashes()
+		}
 	}
+}
+
+func (w *runWriter) addStreamHashes() {
+	w.run.streamFilter.prefetchBlocks(w.streamHashes)
+	for _, hash := range w.streamHashes {
+		w.run.streamFilter.add(hash)
+	}
+	w.streamHashes = w.streamHashes[:0]
 }
 
 func (w *runWriter) writePendingChunk() {
@@ -100,6 +129,7 @@ func (w *runWriter) writeSections(content runContent, indexIDs bool) error {
 	if !indexIDs {
 		return nil
 	}
+	w.addStreamHashes()
 	r.streamFilter.shrink(r.streamCount)
 	r.streamFilterBlocks = len(r.streamFilter.items) / filterBlockWords
 	r.allocateIDSections()
@@ -161,24 +191,19 @@ func (m *memtable) countMaxStreams() int { return len(m.states) }
 
 func (m *memtable) writeChunks(writer *runWriter) error {
 	var key []byte
-	m.streams.visitPostingLists(func(id nameID, offsets []uint32) {
+	lists := m.streams.buildPostingLists()
+	for rank, id := range lists.ids {
+		if rank%prefetchCount == 0 {
+			m.prefetchStreams(lists.ids[rank:min(rank+prefetchCount, len(lists.ids))])
+		}
 		key = append(append(key[:0], streamKind), m.streams.lookupName(id)...)
-		head := m.states[id].head.unpack()
-		posting := chunk{count: 1, firstVersion: head.Version - api.Version(len(offsets))}
-		for _, offset := range offsets {
-			posting.first = m.first + api.Position(offset)
-			posting.firstVersion++
-			posting.last, posting.sealed = posting.first, head.Sealed && posting.firstVersion == head.Version
-			writer.addChunk(key, &posting)
-		}
-	})
-	m.types.visitPostingLists(func(id nameID, offsets []uint32) {
+		writer.addList(key, m.first, lists.selectOffsets(rank), m.states[id].head.unpack())
+	}
+	lists = m.types.buildPostingLists()
+	for rank, id := range lists.ids {
 		key = append(append(key[:0], typeKind), m.types.lookupName(id)...)
-		for _, offset := range offsets {
-			position := m.first + api.Position(offset)
-			writer.addChunk(key, &chunk{first: position, last: position, count: 1})
-		}
-	})
+		writer.addList(key, m.first, lists.selectOffsets(rank), absentHead)
+	}
 	return writer.pages.err
 }
 
