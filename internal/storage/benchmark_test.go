@@ -32,7 +32,9 @@ func copyBlocks(t require.TestingT, source *Log, last api.Position, sink interfa
 }
 
 func reportEventRate(b *testing.B, eventCount int) {
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(max(1, eventCount)), "ns/event")
+	if eventCount > 0 {
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(eventCount), "ns/event")
+	}
 }
 
 func BenchmarkLog(b *testing.B) {

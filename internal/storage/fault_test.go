@@ -299,3 +299,21 @@ func TestFailedTruncateKeepsEventsIndexed(t *testing.T) {
 	require.ErrorIs(t, f.log.Truncate(30), syscall.ENOSPC)
 	f.checkAllEvents()
 }
+
+func TestBlockThatCannotBeReadBackLeavesNoStaleHead(t *testing.T) {
+	origin, mirror := newFixture(t, 15, 0), newFixture(t, 16, 0)
+	origin.appendEvents(1100)
+	copyBlocks(t, origin.log, 512, mirror.log)
+	mirror.fs.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationRead {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	copyBlocks(t, origin.log, 1024, mirror.log)
+	_, err := mirror.log.Head("r/hot", 1024)
+	require.ErrorIs(t, err, syscall.EMFILE)
+	mirror.fs.SetHook(nil)
+	mirror.events = origin.events[:1024]
+	mirror.checkAllEvents()
+}

@@ -9,9 +9,12 @@ import (
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
 )
 
-// taskPositions is the length of the aligned ranges into which a read is split.
-// It is a multiple of the usual block length, so that tasks rarely share a block.
-const taskPositions = 1024
+const (
+	// usualBlockEvents is the length of a block of small events. Only speed depends on it.
+	usualBlockEvents = 512
+	// taskPositions is the length of the aligned ranges into which a read is split.
+	taskPositions = 2 * usualBlockEvents
+)
 
 // runTasks splits positions into tasks and calls process with the index range
 // of each, on several goroutines, roughly in order, until it returns false.

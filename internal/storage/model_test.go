@@ -95,6 +95,12 @@ func TestReadersRunConcurrentlyWithWriterAndMaintenance(t *testing.T) {
 			f.log.SetStable(f.log.End())
 		}
 		readers.Wait()
+		end := f.log.End()
+		after := end - api.Position(f.random.IntN(200))
+		require.NoError(t, f.log.Truncate(after))
+		require.NoError(t, f.log.Append(events[:after].extend(f.random, 100)[after:]))
+		require.NoError(t, f.log.Truncate(after))
+		require.NoError(t, f.log.Append(events[after:end]))
 	}
 	require.NoError(t, f.log.Close())
 }

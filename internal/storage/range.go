@@ -2,9 +2,7 @@ package storage
 
 import (
 	"cmp"
-	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -35,20 +33,6 @@ type RangePage struct {
 	// Done is true if the whole range was examined.
 	Done bool
 }
-
-// A stream prefix is resolved in one of two ways. Posting lists cost a constant
-// per matching stream, and headers a constant per event in the range. A search
-// starts with the lists. If the prefix has more than narrowStreamCount streams,
-// it reads headers instead, for as long as one event in index.MaxScanRatio matches.
-const (
-	narrowStreamCount = 2048
-	// minBatchCount is the least count of candidates requested from the index,
-	// and so the size of the sample that decides between the two.
-	minBatchCount = 1024
-	// maxSearchSteps and maxTestedCount bound the index queries and the header tests of one call.
-	maxSearchSteps = 256
-	maxTestedCount = 1 << 18
-)
 
 // ReadRange returns one page of a range.
 func (l *Log) ReadRange(request RangeRequest) (RangePage, error) {
@@ -114,44 +98,4 @@ func (l *Log) seekTimeWithin(first, last api.Position, target time.Time) (api.Po
 	}
 	position, err := l.SeekTime(target)
 	return min(max(position, first), last+1), err
-}
-
-// findMatches returns the positions that match in the part of query's range by
-// which it advances query. They may be more or fewer than query.MaxPositions.
-func (l *Log) findMatches(query *index.Query) ([]api.Position, error) {
-	if query.StreamPrefix == "" && len(query.Types) == 0 {
-		all := query.SelectAll()
-		query.Advance(all.CoveredCount)
-		return all.Positions, nil
-	}
-	isMatch := func(block *eventlog.Block, row int) bool {
-		return strings.HasPrefix(block.Stream(row), query.StreamPrefix) && (len(query.Types) == 0 || slices.Contains(query.Types, block.Type(row)))
-	}
-	var matches []api.Position
-	testedCount, maxStreams, isScanFinal := 0, narrowStreamCount, false
-	for range maxSearchSteps {
-		step := *query
-		step.MaxPositions, step.MaxStreams = max(minBatchCount, query.MaxPositions-len(matches)), maxStreams
-		candidates, err := l.index.FindCandidates(step)
-		if err == nil && !candidates.Exact {
-			testedCount += min(candidates.CoveredCount, len(candidates.Positions)*taskPositions/2)
-			candidates.Positions, err = l.filterPositions(candidates.Positions, eventlog.Headers, isMatch)
-		}
-		if err != nil {
-			return nil, err
-		}
-		matches = append(matches, candidates.Positions...)
-		query.Advance(candidates.CoveredCount)
-		if query.First > query.Last || len(matches) >= query.MaxPositions || testedCount >= maxTestedCount {
-			break
-		}
-		if candidates.IgnoresPrefix {
-			// If the index declines even without a limit, it is not asked again.
-			isScanFinal, maxStreams = isScanFinal || maxStreams == math.MaxInt, 0
-			if !isScanFinal && len(candidates.Positions)*index.MaxScanRatio < min(candidates.CoveredCount, step.MaxPositions) {
-				maxStreams = math.MaxInt
-			}
-		}
-	}
-	return matches, nil
 }

@@ -15,6 +15,8 @@ const (
 	wordsPerPage     = pagePayloadBytes / 8
 	// batchPageCount is the count of pages in one sequential read or write.
 	batchPageCount = 32
+	// syncPageCount bounds the unsynced pages of a merge, whose writeback would delay the syncs of the WAL.
+	syncPageCount = 128 * batchPageCount
 )
 
 func countWordPages(wordCount int) int { return (wordCount + wordsPerPage - 1) / wordsPerPage }
@@ -43,11 +45,11 @@ func decodeWord(page []byte, wordIndex int) uint64 {
 type pageWriter struct {
 	file vfs.File
 	salt uint32
-	// checkOpen aborts a long merge when the index is closed.
-	checkOpen func() error
-	buffer    []byte
-	pageCount int
-	err       error
+	// checkCanceled can abort a long merge.
+	checkCanceled func() error
+	buffer        []byte
+	pageCount     int
+	err           error
 }
 
 // writePage pads payload with zeros and returns the number of its page.
@@ -78,10 +80,13 @@ func (w *pageWriter) writeWords(words []uint64) {
 
 func (w *pageWriter) flush() {
 	if w.err == nil {
-		w.err = w.checkOpen()
+		w.err = w.checkCanceled()
 	}
 	if w.err == nil {
 		_, w.err = w.file.WriteAt(w.buffer, int64(w.pageCount*pageBytes-len(w.buffer)))
+	}
+	if w.err == nil && w.pageCount%syncPageCount == 0 {
+		w.err = w.file.Sync()
 	}
 	w.buffer = w.buffer[:0]
 }

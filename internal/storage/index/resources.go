@@ -45,6 +45,8 @@ type Resources struct {
 	activeBytes, frozenBytes atomic.Int64
 	workAdded                notify.Broadcaster
 	failureLog               rate.Sometimes
+	// isStopping aborts the writing of runs while Run waits for its workers.
+	isStopping atomic.Bool
 
 	mutex sync.Mutex
 	// indexes is copied on write.
@@ -146,6 +148,9 @@ func (r *Resources) Run(ctx context.Context) error {
 	for range maintenanceWorkerCount {
 		workers.Go(func() { r.runWorker(ctx, (*Index).Maintain) })
 	}
+	<-ctx.Done()
+	r.isStopping.Store(true)
+	defer r.isStopping.Store(false)
 	workers.Wait()
 	return nil
 }
@@ -162,7 +167,7 @@ func (r *Resources) runWorker(ctx context.Context, step func(*Index) (bool, erro
 			if ctx.Err() != nil || slices.Contains(failed, x) {
 				continue
 			}
-			if _, err := step(x); err != nil {
+			if _, err := step(x); err != nil && ctx.Err() == nil {
 				r.failureLog.Do(func() { slog.Warn("index maintenance failed and will be retried", "error", err) })
 				if failed = append(failed, x); retry == nil {
 					retry = time.After(retryDelay)

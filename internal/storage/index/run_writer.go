@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -143,8 +144,15 @@ func (w *runWriter) writeSections(content runContent, indexIDs bool) error {
 	return nil
 }
 
+func (x *Index) checkCanceled() error {
+	if x.resources.isStopping.Load() {
+		return context.Canceled
+	}
+	return x.checkOpen()
+}
+
 func (x *Index) writeRunFile(file vfs.File, r *run, content runContent) error {
-	writer := runWriter{run: r, pages: pageWriter{file: file, salt: r.computeSalt(), checkOpen: x.checkOpen}}
+	writer := runWriter{run: r, pages: pageWriter{file: file, salt: r.computeSalt(), checkCanceled: x.checkCanceled}}
 	writer.tree = treeWriter{pages: &writer.pages, base: r.first}
 	if err := writer.writeSections(content, x.indexIDs); err != nil {
 		return err
