@@ -50,6 +50,7 @@ func newReplayCommand() *cobra.Command {
 	flags.Func("until", "only events committed before this `time`", newTimeParser(&request.Filter.Until))
 	flags.StringVar(&consumerName, "consumer", "", "resume from, and save, the cursor with this `name`")
 	command.MarkFlagsMutuallyExclusive("consumer", "backward")
+	command.MarkFlagsMutuallyExclusive("follow", "until")
 	return command
 }
 

@@ -3,6 +3,7 @@ package service_test
 import (
 	"context"
 	"errors"
+	"iter"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,6 +91,50 @@ func TestSubscriptionSurvivesAnElectionButNotALastingOutage(t *testing.T) {
 				break
 			}
 			require.Equal(t, []api.Code{expected}, codes)
+		})
+	}
+}
+
+// laggingStore has 100,000 events, of which a stale read sees 90,000.
+type laggingStore struct {
+	api.Store
+	linearizableReadCount int
+}
+
+func (s *laggingStore) ReadEvents(_ context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	end := max(request.After, 90_000)
+	if !request.Stale {
+		end, s.linearizableReadCount = 100_000, s.linearizableReadCount+1
+	}
+	cursor := min(request.After+api.Cursor(request.Limit), end)
+	return api.EventPage{Events: make([]api.Event, cursor-request.After), Cursor: cursor, End: cursor == end}, nil
+}
+
+func TestReplayNeedsAMajorityOnlyAtItsStartAndEnd(t *testing.T) {
+	store, eventCount := &laggingStore{}, 0
+	for page, err := range service.ReplayPages(t.Context(), store, api.ReadEventsRequest{Limit: api.MaxPageEvents}) {
+		require.NoError(t, err)
+		eventCount += len(page.Events)
+	}
+	require.Equal(t, 100_000, eventCount)
+	require.Equal(t, 2, store.linearizableReadCount)
+}
+
+func TestPagesShrinkOnlyWhileManySubscribersHoldPages(t *testing.T) {
+	for range 2 {
+		t.Run("round", func(t *testing.T) {
+			var pageLengths []int
+			for range 40 {
+				next, stop := iter.Pull2(service.ReplayPages(t.Context(), &laggingStore{}, api.ReadEventsRequest{Limit: api.MaxPageEvents}))
+				t.Cleanup(stop)
+				var page api.EventPage
+				for range 4 {
+					page, _, _ = next()
+				}
+				pageLengths = append(pageLengths, len(page.Events))
+			}
+			require.Equal(t, api.MaxPageEvents, pageLengths[0])
+			require.Equal(t, 256, pageLengths[39])
 		})
 	}
 }
