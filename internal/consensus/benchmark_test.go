@@ -79,3 +79,12 @@ func BenchmarkLatencyAtSiteRate(b *testing.B) {
 		b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-us")
 	})
 }
+
+func BenchmarkIdleSecond(b *testing.B) {
+	realm := foundTestRealm(b, 5, nil)
+	startCPU := measureCPUTime(b)
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	b.ReportMetric(100*(measureCPUTime(b)-startCPU).Seconds()/b.Elapsed().Seconds()/float64(len(realm)), "cpu-percent/node")
+}

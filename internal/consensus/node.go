@@ -16,6 +16,9 @@ import (
 	"github.com/kolvana/realmlog/internal/notify"
 )
 
+// timerSlack is how much too early the timer may stay set, so that most steps do not reset it.
+const timerSlack = 20 * time.Millisecond
+
 // Node is one member of a realm. Its methods are safe for concurrent use.
 //
 // There is no event loop. Whichever goroutine has an input takes the mutex, steps
@@ -74,7 +77,8 @@ func (n *Node) Run(ctx context.Context) error {
 			return nil
 		})
 	}
-	startWorker(n.mesh.Run)
+	n.mesh.Start()
+	defer n.mesh.Close()
 	startWorker(n.runTimer)
 	startWorker(n.runWriter)
 	startWorker(n.runMaintenance)
@@ -134,7 +138,7 @@ func (n *Node) flushAndUnlock() {
 	if output.CancelInstall {
 		n.cancelInstall()
 	}
-	if deadline := n.elapsed + output.TimerDelay; n.timerDeadline == 0 || deadline < n.timerDeadline {
+	if deadline := n.elapsed + output.TimerDelay; n.timerDeadline == 0 || deadline < n.timerDeadline || deadline > n.timerDeadline+timerSlack {
 		n.timerDeadline = deadline
 		n.timer.Reset(output.TimerDelay)
 	}

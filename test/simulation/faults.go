@@ -11,6 +11,8 @@ import (
 
 const (
 	maxBackupCount = 4
+	// MaxFaultDelay is the time within which an injected fault takes its last step.
+	MaxFaultDelay = 2 * time.Second
 	// SmallMessageBytes is more than any message without commands or a manifest needs.
 	SmallMessageBytes = 1500
 )
@@ -31,11 +33,10 @@ type Faults struct {
 func (f *Faults) InjectAny() {
 	r, s := f.Realm, f.Realm.Scheduler
 	node, other := f.drawNode(r.Nodes), DrawItem(s, r.Nodes...)
-	shuffled := slices.Clone(r.Nodes)
-	s.Random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	shuffled := f.shuffleNodes()
 	half := len(shuffled) / 2
 	DrawItem(s,
-		node.Kill, node.CutPower, node.Pause, f.cutAllPower,
+		node.Kill, node.CutPower, node.Pause, f.cutAllPower, f.loseLatestCopies,
 		func() { node.ArmPowerLoss(s.Random.IntN(20)) },
 		func() { node.SyncLatency = s.DrawDuration(DrawItem(s, 100*time.Millisecond, 8*time.Second)) },
 		func() { node.FS.SetCapacity(node.FS.UsedBytes() + 1) },
@@ -63,11 +64,50 @@ func (f *Faults) InjectRollback(victims []*Node) {
 		func() { f.takeBackup(victim) },
 		func() { f.loseData(victim, f.restoreImage) },
 		func() { f.loseData(victim, f.restoreImage, f.flipWALBit, f.removeWALFile, f.wipeDisk) },
-		func() {
-			f.cutAllPower()
-			f.loseData(victim, f.restoreImage)
-		},
+		func() { f.rollBackLatestCopies(victims) },
 	)()
+}
+
+// loseLatestCopies lets a bare majority commit, then isolates the leader and destroys the data of its followers.
+func (f *Faults) loseLatestCopies() {
+	r, leader := f.Realm, f.Realm.FindLeader()
+	if leader == nil {
+		return
+	}
+	followers := ExcludeNodes(f.shuffleNodes(), leader)
+	holders, lagging := followers[:len(r.Nodes)/2], followers[len(r.Nodes)/2:]
+	r.Partition(lagging, r.Nodes)
+	r.Scheduler.After(r.Scheduler.DrawDuration(MaxFaultDelay/2), func() {
+		r.Network.Heal()
+		r.Partition([]*Node{leader}, r.Nodes)
+		for _, holder := range holders {
+			f.loseData(holder, f.wipeDisk, f.restoreCopy)
+		}
+	})
+}
+
+// rollBackLatestCopies lets the victims and a few others commit, then cuts all power and returns the victims to the time before.
+func (f *Faults) rollBackLatestCopies(victims []*Node) {
+	r := f.Realm
+	others := ExcludeNodes(ExcludeNodes(f.shuffleNodes(), victims...), r.FindLeader())
+	r.Partition(others[:len(victims)], r.Nodes)
+	images := map[*Node]*vfs.Memory{}
+	for _, victim := range victims {
+		images[victim] = victim.FS.Crash(nil)
+	}
+	r.Scheduler.After(r.Scheduler.DrawDuration(MaxFaultDelay/2), func() {
+		r.Network.Heal()
+		f.cutAllPower()
+		for _, victim := range victims {
+			victim.FS, victim.DataLost = images[victim], true
+		}
+	})
+}
+
+func (f *Faults) shuffleNodes() []*Node {
+	nodes := slices.Clone(f.Realm.Nodes)
+	f.Realm.Scheduler.Random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
 }
 
 // RepairAll repairs every link and machine.
@@ -89,7 +129,7 @@ func (f *Faults) drawNode(nodes []*Node) *Node {
 func (f *Faults) cutAllPower() {
 	for _, node := range f.Realm.Nodes {
 		node.CutPower()
-		f.Realm.Scheduler.After(f.Realm.Scheduler.DrawDuration(time.Second), node.Start)
+		f.Realm.Scheduler.After(f.Realm.Scheduler.DrawDuration(MaxFaultDelay/2), node.Start)
 	}
 }
 

@@ -96,7 +96,7 @@ func (r *randomRun) runEpisode(maxDuration time.Duration, inject func()) {
 	stop := r.repeatAction(simulation.DrawItem(r.Scheduler, 30*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond), inject)
 	r.RunFor(r.DrawDuration(maxDuration))
 	stop()
-	r.RunFor(time.Second)
+	r.RunFor(simulation.MaxFaultDelay)
 	r.stopOnViolation()
 }
 
@@ -160,7 +160,7 @@ func (r *randomRun) replaceMember() {
 	if len(r.realm.Nodes) == len(r.members) {
 		startNodes(r.realm.AddNodes(1)...)
 	}
-	added, removed := excludeNodes(r.realm.Nodes, r.members...)[0], simulation.DrawItem(r.Scheduler, r.members...)
+	added, removed := simulation.ExcludeNodes(r.realm.Nodes, r.members...)[0], simulation.DrawItem(r.Scheduler, r.members...)
 	operations, stage := []wire.Operation{wire.OperationAdd, wire.OperationPromote, wire.OperationRemove}, 0
 	stop := r.repeatAction(300*time.Millisecond, func() {
 		node := simulation.DrawItem(r.Scheduler, r.realm.Nodes...)
@@ -178,7 +178,7 @@ func (r *randomRun) replaceMember() {
 	r.faults.RepairAll()
 	r.waitUntil(recoveryTimeout, "the member is replaced", func() bool { return stage == len(operations) })
 	stop()
-	r.members = append(excludeNodes(r.members, removed), added)
+	r.members = append(simulation.ExcludeNodes(r.members, removed), added)
 	r.waitUntilServing(r.members...)
 	r.RunFor(3 * time.Second)
 }
@@ -210,7 +210,7 @@ func (r *randomRun) requireProgressOfMajority() {
 		}
 	}
 	if r.DrawBool(0.5) {
-		cutPower(excludeNodes(r.realm.Nodes, majority...)...)
+		cutPower(simulation.ExcludeNodes(r.realm.Nodes, majority...)...)
 		r.waitUntilServing(majority...)
 	}
 	first, hasProgress := len(r.proposals), false

@@ -59,6 +59,11 @@ func (r *Realm) FindNode(name string) *Node {
 	return r.Nodes[slices.IndexFunc(r.Nodes, func(node *Node) bool { return node.Name == name })]
 }
 
+// ExcludeNodes returns a copy of nodes without excluded.
+func ExcludeNodes(nodes []*Node, excluded ...*Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool { return slices.Contains(excluded, node) })
+}
+
 // FindLeader returns the confirmed leader with the highest term, or nil.
 func (r *Realm) FindLeader() (leader *Node) {
 	for _, node := range r.Nodes {
@@ -134,9 +139,13 @@ func (r *Realm) sendMessage(from *Node, envelope core.Envelope) {
 	}
 }
 
-// checkStatus verifies that no term has two leaders.
+// checkStatus verifies that no term has two leaders, and that no intact founder is taken for damaged.
 func (r *Realm) checkStatus(node *Node) {
 	status := node.Status()
+	isFounder := len(node.Config.Members) == len(r.Nodes[0].Config.Members)
+	if status.Damaged && !node.DataLost && isFounder {
+		r.Scheduler.Failf("node %s is known damaged although it lost no data", node.Name)
+	}
 	if status.Leader == "" {
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"flag"
 	"log/slog"
-	"slices"
 	"testing"
 	"time"
 
@@ -71,7 +70,7 @@ func (r *realmTest) foundRealm(nodeCount int) []*simulation.Node {
 	r.waitUntilServing(nodes...)
 	r.RunFor(2 * time.Second)
 	leader := r.realm.FindLeader()
-	return append([]*simulation.Node{leader}, excludeNodes(nodes, leader)...)
+	return append([]*simulation.Node{leader}, simulation.ExcludeNodes(nodes, leader)...)
 }
 
 func startNodes(nodes ...*simulation.Node) {
@@ -86,14 +85,10 @@ func cutPower(nodes ...*simulation.Node) {
 	}
 }
 
-func excludeNodes(nodes []*simulation.Node, excluded ...*simulation.Node) []*simulation.Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node *simulation.Node) bool { return slices.Contains(excluded, node) })
-}
-
 // isolateGroup replaces all link faults by a partition between group and the other nodes.
 func (r *realmTest) isolateGroup(group ...*simulation.Node) {
 	r.realm.Network.Heal()
-	r.realm.Partition(group, excludeNodes(r.realm.Nodes, group...))
+	r.realm.Partition(group, simulation.ExcludeNodes(r.realm.Nodes, group...))
 }
 
 func (r *realmTest) stopOnViolation() {

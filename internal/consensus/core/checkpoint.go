@@ -15,6 +15,10 @@ const (
 	// compactionDelay is how long every node keeps some entries below a new
 	// checkpoint, so that as a new leader it need not send snapshots.
 	compactionDelay = 5 * time.Second
+	// recentRetention bounds those entries, and followerRetention the ones that
+	// a leader keeps for a follower, in multiples of the checkpoint thresholds.
+	recentRetention   = 0.25
+	followerRetention = 2.5
 )
 
 type checkpointPhase int
@@ -79,7 +83,8 @@ func (c *Core) compactLog() {
 	}
 	target := last
 	if c.now-c.applier.lastCheckpoint < compactionDelay {
-		for target = c.log.baseIndex; !isWithin(target, 0.25); target++ {
+		for target > c.log.baseIndex && isWithin(target-1, recentRetention) {
+			target--
 		}
 	}
 	if c.isLeader() {
@@ -88,7 +93,7 @@ func (c *Core) compactLog() {
 				return
 			}
 			for _, needed := range []uint64{progress.Next - 1, progress.Match, follower.answer.InstallIndex, follower.offeredIndex} {
-				if needed >= max(c.log.baseIndex, progress.Match) && needed < target && isWithin(needed, 2.5) {
+				if needed >= max(c.log.baseIndex, progress.Match) && needed < target && isWithin(needed, followerRetention) {
 					target = needed
 				}
 			}

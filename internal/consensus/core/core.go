@@ -20,7 +20,9 @@ type Core struct {
 	// paused or descheduled does not take that time for silence of its peers.
 	now      time.Duration
 	nextTick time.Duration
-	clock    realmClock
+	// timerDeadline is the monotonic time by which the last Flush asked for a step.
+	timerDeadline time.Duration
+	clock         realmClock
 
 	// state is written to the WAL; its slices, maps and pointers are replaced, never modified.
 	state wire.State
@@ -104,6 +106,7 @@ func New(config Config, stored *wire.Record, machineLost bool) *Core {
 func (c *Core) Advance(monotonic time.Duration, wall time.Time) {
 	c.now += min(monotonic-c.clock.monotonic, 2*c.config.HeartbeatInterval)
 	c.clock.monotonic, c.clock.wall = monotonic, wall
+	c.election.schedulingDelay = max(c.election.schedulingDelay, min(monotonic-c.timerDeadline, c.config.ElectionTimeout))
 }
 
 // Flush ends a step.
@@ -124,7 +127,13 @@ func (c *Core) Flush() Output {
 	c.sendProposals()
 	c.sendReads()
 	c.drainRaft()
-	deadline := min(c.nextTick, c.election.deadline, c.sendDeferredCommits())
+	deadline := c.nextTick
+	if c.leader != raft.None && !c.isLeader() {
+		// Heartbeats run a follower's ticks, so its timer fires only if they stop.
+		deadline = c.now + 3*c.config.HeartbeatInterval/2
+	}
+	deadline = min(deadline, c.election.deadline, c.sendDeferredCommits())
+	c.timerDeadline = c.clock.monotonic + deadline - c.now
 
 	output := c.output
 	output.HasWrite, output.HasTask = c.writer.hasWork(), c.selectTask() != TaskNone
@@ -147,6 +156,7 @@ func (c *Core) tick() {
 	c.expireReads()
 	c.compactLog()
 	c.decayLatencies()
+	c.election.schedulingDelay -= c.election.schedulingDelay / 32
 }
 
 // Receive handles a message from the node called from.

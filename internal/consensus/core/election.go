@@ -18,6 +18,9 @@ import (
 // split vote is rare although the timeout itself is not randomized.
 type election struct {
 	deadline time.Duration
+	// schedulingDelay is a decaying maximum of how late this node's own timer
+	// fired. On an overloaded host the leader is as late, so it extends the timeout.
+	schedulingDelay time.Duration
 	// failureCount is the count of campaigns since a leader was last known.
 	failureCount int
 	// abstainUntil is the time before which this node does not campaign.
@@ -35,6 +38,11 @@ type vote struct {
 func (c *Core) canCampaign() bool {
 	member, found := c.log.membership.Find(c.config.Node)
 	return found && !member.Learner && !c.isDamaged() && c.now >= c.election.abstainUntil
+}
+
+// recordLeaderContact restarts the election timeout. Scheduling delays within half a heartbeat interval are normal.
+func (c *Core) recordLeaderContact() {
+	c.election.deadline = c.now + c.config.ElectionTimeout + 4*max(0, c.election.schedulingDelay-c.config.HeartbeatInterval/2)
 }
 
 func (c *Core) runElectionTimer() {

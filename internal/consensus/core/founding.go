@@ -25,11 +25,11 @@ const (
 //
 // The configured member with the lowest name coordinates, one attempt at a time.
 // Every member, the coordinator included, must be empty and first stores the
-// wire.Founding as prepared. The coordinator then commits by taking the realm ID,
-// and a prepared member commits when it sees that ID in any message. A crash
-// before that leaves all members empty, and the next attempt replaces what they
-// prepared. A member that loses its disk afterwards is not prepared, so it joins
-// as damaged and never as a founder.
+// wire.Founding as prepared. The coordinator then stores its decision and takes
+// the realm ID, and a prepared member commits when it sees that ID in any message.
+// A crash before the decision leaves all members empty, and the next attempt
+// replaces what they prepared. A member that loses its disk afterwards is not
+// prepared, so it joins as damaged and never as a founder.
 type foundingAttempt struct {
 	requester string
 	request   wire.Request
@@ -44,6 +44,10 @@ func (a *foundingAttempt) isActive() bool { return a != nil && a.refusal == nil 
 
 // isEmpty is false for a node whose WAL was corrupt: it has lost its realm, but not all its data.
 func (c *Core) isEmpty() bool { return !c.hasRealm() && c.state.Damage == 0 }
+
+func (c *Core) hasDecidedFounding() bool {
+	return c.state.Prepared != nil && c.state.FoundingRequest == c.state.Prepared.RequestID
+}
 
 func (c *Core) selectCoordinator() string { return c.buildConfiguredMembership().Members[0].Name }
 
@@ -85,14 +89,15 @@ func (c *Core) serveFounding(requester string, message wire.Request) {
 // advanceFounding takes the next step of the active attempt. With repeat, it also resends unanswered messages.
 func (c *Core) advanceFounding(repeat bool) {
 	attempt := c.founding
-	if !attempt.isActive() {
+	if c.hasDecidedFounding() && c.writer.isStateDurable() {
+		c.commitFounding()
+	}
+	if !attempt.isActive() || c.hasDecidedFounding() {
 		return
 	}
 	if c.hasRealm() {
-		if c.writer.durableState.RealmID == c.state.RealmID {
-			c.founding = nil
-			c.serveFounding(attempt.requester, attempt.request)
-		}
+		c.founding = nil
+		c.serveFounding(attempt.requester, attempt.request)
 		return
 	}
 	pending, refusal := c.checkFounders(attempt)
@@ -107,7 +112,8 @@ func (c *Core) advanceFounding(repeat bool) {
 		c.advanceFounding(true)
 	case attempt.founding == nil:
 	case len(pending) == 0 && durable != nil && durable.RealmID == attempt.founding.RealmID:
-		c.commitFounding()
+		c.state.FoundingRequest = attempt.request.ID
+		c.persistState()
 	case repeat:
 		for _, member := range pending {
 			c.sendControl(member, wire.Control{Prepare: &wire.Prepare{Nonce: member.answer.Nonce, Replaces: member.answer.Prepared, Founding: *attempt.founding}})

@@ -63,7 +63,7 @@ func (c *Core) visitFollowers(visit func(*peer, tracker.Progress)) {
 }
 
 func (c *Core) checkLeaderDisk() {
-	l, backlogged := &c.leadership, c.isBacklogged()
+	l, backlogged := &c.leadership, c.isBacklogged() || c.applier.install != nil
 	latency := max(c.writer.latency.lastSample, c.measureWriteAge())
 	switch {
 	case latency < slowSyncLatency && !backlogged:

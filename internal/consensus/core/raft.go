@@ -166,7 +166,7 @@ func (c *Core) receiveRaft(sender *peer, header wire.Header, message *raftpb.Mes
 
 func (c *Core) receiveFromLeader(message *raftpb.Message) {
 	if message.GetTerm() >= c.term() {
-		c.election.deadline = c.now + c.config.ElectionTimeout
+		c.recordLeaderContact()
 	}
 	switch {
 	case message.GetType() == raftpb.MsgApp && len(message.GetEntries()) > 0 && c.isBacklogged():

@@ -57,24 +57,26 @@ type linkKey struct {
 	bulk bool
 }
 
-// New returns a Mesh that drops all messages until Run is called.
+// New returns a Mesh that drops all messages until Start is called.
 func New(config Config) *Mesh {
 	m := &Mesh{config: config}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m
 }
 
-// Run accepts and dials connections until ctx is done, and then closes them.
-func (m *Mesh) Run(ctx context.Context) error {
+// Start begins to accept and dial connections.
+func (m *Mesh) Start() {
 	if m.config.Network != nil {
 		m.setLinks(map[linkKey]*link{})
 		m.config.Network.Handle(Channel, m.serveConnection)
 	}
-	<-ctx.Done()
+}
+
+// Close closes all connections. Later messages are dropped.
+func (m *Mesh) Close() {
 	m.setLinks(nil)
 	m.cancel()
 	m.senders.Wait()
-	return nil
 }
 
 func (m *Mesh) setLinks(links map[linkKey]*link) {
@@ -91,16 +93,13 @@ func (m *Mesh) Send(name, address string, message wire.Message) {
 		return
 	}
 	key := linkKey{name: name, bulk: message.IsBulk()}
-	target := m.links[key]
-	if target == nil {
-		target = &link{config: &m.config, name: name, queued: make(chan struct{}, 1), peerStarted: make(chan struct{}, 1)}
+	if m.links[key] == nil {
+		target := &link{config: &m.config, name: name, queued: make(chan struct{}, 1), peerStarted: make(chan struct{}, 1)}
 		m.links[key] = target
-		m.startSender(target)
+		m.senders.Go(func() { target.run(m.ctx) })
 	}
-	target.enqueue(address, message)
+	m.links[key].enqueue(address, message)
 }
-
-func (m *Mesh) startSender(target *link) { m.senders.Go(func() { target.run(m.ctx) }) }
 
 // endBackoff lets the links to a peer that has just connected dial at once.
 func (m *Mesh) endBackoff(name string) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -56,10 +55,8 @@ func startMesh(t *testing.T) *testMesh {
 		OnMessage: func(_ string, message wire.Message) { m.messages <- message },
 		OnRefusal: func(name string) { m.refusals <- name },
 	})
-	var running sync.WaitGroup
-	running.Go(func() { _ = m.Run(t.Context()) })
-	t.Cleanup(running.Wait)
-	synctest.Wait()
+	m.Start()
+	t.Cleanup(m.Close)
 	return m
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -81,9 +82,17 @@ func DecodeMembers(data []byte) (members []Member, err error) {
 	return members, err
 }
 
+func estimateEntryBytes(entries []*raftpb.Entry) (total int) {
+	const entryHeaderBytes = 8
+	for _, entry := range entries {
+		total += entryHeaderBytes + len(entry.GetData())
+	}
+	return total
+}
+
 // appendEntries appends entries, whose indexes must be consecutive.
 func appendEntries(buffer []byte, entries []*raftpb.Entry) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(len(entries)))
+	buffer = binary.AppendUvarint(slices.Grow(buffer, estimateEntryBytes(entries)), uint64(len(entries)))
 	if len(entries) > 0 {
 		buffer = binary.AppendUvarint(buffer, entries[0].GetIndex())
 	}

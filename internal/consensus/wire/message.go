@@ -69,11 +69,8 @@ func (m *Message) IsBulk() bool {
 
 // EstimateBytes returns the approximate length of the encoding.
 func (m *Message) EstimateBytes() int {
-	const headerBytes, entryHeaderBytes = 100, 8
-	total := headerBytes
-	for _, entry := range m.Raft.GetEntries() {
-		total += entryHeaderBytes + len(entry.GetData())
-	}
+	const headerBytes = 100
+	total := headerBytes + estimateEntryBytes(m.Raft.GetEntries())
 	if m.Forward != nil {
 		total += len(m.Forward.Batch)
 	}
