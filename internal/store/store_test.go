@@ -226,3 +226,25 @@ func TestDirectoryBelongsToOneProcessAndOneRealm(t *testing.T) {
 	})
 	require.Len(t, node.replay(api.ReadEventsRequest{}), 1)
 }
+
+func TestLargestAppendIsAtomicAndItsRetryIsDuplicate(t *testing.T) {
+	t.Parallel()
+	realm := startRealm(t, nil)
+	appends := make([]api.StreamAppend, api.MaxAppendEvents)
+	for index := range appends {
+		appends[index] = api.StreamAppend{Stream: fmt.Sprintf("hq/%0252d", index), ExpectedVersion: api.NoStream, Events: []api.NewEvent{{
+			ID: fmt.Sprintf("%0128d", index), Type: fmt.Sprintf("%0255d", 0), Data: make([]byte, api.MaxAppendBytes/api.MaxAppendEvents),
+		}}}
+	}
+	awaitPage := startCall(t, func() (api.EventPage, error) {
+		return realm.nodes[2].readEvents(api.ReadEventsRequest{After: 1, Limit: api.MaxPageEvents, Wait: true})
+	})
+	_, err := realm.nodes[0].appendWithRetries(appends)
+	require.NoError(t, err)
+	require.Len(t, awaitPage().Events, api.MaxAppendEvents)
+	results, err := realm.nodes[1].appendWithRetries(appends)
+	require.NoError(t, err)
+	for index, result := range results {
+		require.Equal(t, api.AppendResult{Stream: appends[index].Stream, Position: api.Position(index + 2), Duplicate: true}, result)
+	}
+}

@@ -1,0 +1,64 @@
+# Forks and restore
+
+## Problem
+
+A site that loses all disks must come back from the mirror at headquarters and ship again. A site that comes back with
+any other history must not be spliced onto the mirror, and an operator must then be able to go on without losing either
+history or any merged cursor.
+
+Position 1 of a log is a `RealmCreated` event with a random ID, and each restore appends `RealmRestored`. So the chain
+hash alone identifies realm and incarnation, and a fork is always a hash mismatch.
+
+## The fence
+
+Nodes at headquarters hold bytes beyond the watermark. If a site is restored to the watermark and such bytes are
+committed a moment later, the restore has forked by itself. Three designs were considered; only the last was built.
+
+1. *Freeze the watermark until the new incarnation connects.* Headquarters cannot tell which bytes after the fence are
+   new, and a peer that has not applied the fence hands the old ones back.
+2. *Refuse sources by incarnation ID.* Needed, but not enough, for the same reason: copies between peers carry no ID.
+3. *Headquarters writes the `RealmRestored` event itself.* The fence command has everything in that event. Each node
+   truncates its mirror to the fence and appends it, and an ordinary watermark commits it. Old bytes now fail the
+   ordinary chain check, and the restore is a plain copy of the mirror. A generation number voids reports and watermarks
+   that were in flight. Design 2 remains only to keep a returning old incarnation from raising a fork alarm.
+
+## Going on after a fork
+
+The old mirror is renamed, not moved or copied: the merge log refers to histories by number, so no cursor changes. The
+new history gets a new number and directory.
+
+The hard part is the shared prefix, which must not enter the merged order twice. The first version took it from the two
+lists of incarnations. That is exact after a restore, and the prefix is copied locally instead of over the uplink. It
+misses a common case: all of a site's disks rolled back to an earlier image. That forks *within* one incarnation, and
+the whole history would have been merged again. Now, while a new history only repeats its archive, the proposer of each
+watermark finds the shared prefix by binary search over the chain hashes and puts it in the command. The incarnations
+only save bandwidth.
+
+Not solved: a consumer that saved a position or version of that origin is not told that it now refers to another
+history. Only waiting reads fail. Detecting it would need the incarnation in the cursor.
+
+## Restore is a snapshot
+
+One node writes the backup into its logs and founds the realm with a manifest. The others install that like any Raft
+snapshot. A backup file is a manifest and the stored blocks verbatim, so a backup compresses almost nothing and a
+restore from a mirror is the same stream through a pipe. An offline tool that writes data directories was rejected:
+it needs a shell on each node, and a second way to create Raft state.
+
+5 million sensor events (140 MB), five nodes, real processes on a heavily loaded machine (load average 60 to 80 on 32 cores):
+
+| Operation | Seconds |
+| --- | --- |
+| `backup`, checked and synced | 0.54, 0.58, 1.28 |
+| One wiped node until ready | 5.0, 5.9, 5.3 |
+| `restore --from-mirror` until all five are ready | 10.8, 12.3, 13.7 |
+| `verify`, five nodes in turn | 14.0 (one run) |
+
+## Mistakes found by reading the code, not by tests
+
+- Nodes that lost only their Raft directories look empty to consensus, so `init` would have overwritten intact logs.
+  `init` and `restore` now ask every member whether it holds events, and a stale backup can salvage such a node.
+- A restarted node judged its mirror by its last checkpoint. A damaged block beyond that old watermark looked
+  uncommitted and was truncated instead of repaired; after a power cut, all five nodes could have done so. A mirror is
+  now truncated only on a confirmed node.
+- `RealmRestored` took the local clock, because an unfounded realm has no median. Commit times never decrease, so a
+  clock a year ahead would have frozen them for a year. The event now keeps its parent's time.
