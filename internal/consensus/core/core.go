@@ -16,7 +16,7 @@ type Core struct {
 	config Config
 	id     uint64
 	// now is the time on which every timeout runs. It advances with the monotonic
-	// clock, but by at most two heartbeat intervals per step, so a node that was
+	// clock, but by little more than one tick per step, so a node that was
 	// paused or descheduled does not take that time for silence of its peers.
 	now      time.Duration
 	nextTick time.Duration
@@ -104,7 +104,7 @@ func New(config Config, stored *wire.Record, machineLost bool) *Core {
 
 // Advance begins a step. The parameter monotonic is the time since New.
 func (c *Core) Advance(monotonic time.Duration, wall time.Time) {
-	c.now += min(monotonic-c.clock.monotonic, 2*c.config.HeartbeatInterval)
+	c.now += min(monotonic-c.clock.monotonic, c.computeTickInterval()+c.config.HeartbeatInterval)
 	c.clock.monotonic, c.clock.wall = monotonic, wall
 	c.election.schedulingDelay = max(c.election.schedulingDelay, min(monotonic-c.timerDeadline, c.config.ElectionTimeout))
 }
@@ -130,7 +130,7 @@ func (c *Core) Flush() Output {
 	deadline := c.nextTick
 	if c.leader != raft.None && !c.isLeader() {
 		// Heartbeats run a follower's ticks, so its timer fires only if they stop.
-		deadline = c.now + 3*c.config.HeartbeatInterval/2
+		deadline = c.now + 3*c.computeTickInterval()/2
 	}
 	deadline = min(deadline, c.election.deadline, c.sendDeferredCommits())
 	c.timerDeadline = c.clock.monotonic + deadline - c.now
@@ -142,8 +142,16 @@ func (c *Core) Flush() Output {
 	return output
 }
 
+// computeTickInterval halves the heartbeat rate of an idle realm, whose CPU time is all wake-ups.
+func (c *Core) computeTickInterval() time.Duration {
+	if c.canServe() && c.writer.inFlight == nil && c.log.hardState.Commit == c.log.lastIndex() && c.now-c.writer.startedAt > idleDelay {
+		return 2 * c.config.HeartbeatInterval
+	}
+	return c.config.HeartbeatInterval
+}
+
 func (c *Core) tick() {
-	c.nextTick = c.now + c.config.HeartbeatInterval
+	c.nextTick = c.now + c.computeTickInterval()
 	c.probePeers()
 	c.advanceRecovery()
 	c.advanceFounding(true)

@@ -42,7 +42,8 @@ func (c *Core) canCampaign() bool {
 
 // recordLeaderContact restarts the election timeout. Scheduling delays within half a heartbeat interval are normal.
 func (c *Core) recordLeaderContact() {
-	c.election.deadline = c.now + c.config.ElectionTimeout + 4*max(0, c.election.schedulingDelay-c.config.HeartbeatInterval/2)
+	extension := c.computeTickInterval() - c.config.HeartbeatInterval + 4*max(0, c.election.schedulingDelay-c.config.HeartbeatInterval/2)
+	c.election.deadline = c.now + c.config.ElectionTimeout + extension
 }
 
 func (c *Core) runElectionTimer() {

@@ -17,7 +17,7 @@ const (
 	dialTimeout            = 3 * time.Second
 	minBackoff, maxBackoff = 20 * time.Millisecond, 500 * time.Millisecond
 	// A ping precedes a write at most once per pingInterval, and must be answered within pingTimeout.
-	pingInterval = time.Second
+	pingInterval = 2 * time.Second
 	pingTimeout  = 3 * time.Second
 	// maxQueuedBytes is the queue size from which messages are dropped.
 	maxQueuedBytes = 32 << 20
