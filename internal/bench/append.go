@@ -42,6 +42,8 @@ type AppendResult struct {
 	// AppendsPerSecond counts acknowledged appends.
 	AppendsPerSecond float64      `json:"appends_per_second"`
 	Latency          load.Latency `json:"latency"`
+	// UnsentCount is the appends, warmup included, that failed in the load generator instead of being refused.
+	UnsentCount int64 `json:"unsent_count"`
 	// Delivery is the time from commit to a subscriber.
 	Delivery load.Latency `json:"delivery,omitzero"`
 	// Elections is the rise of the Raft term.
@@ -75,7 +77,12 @@ func MeasureAppend(ctx context.Context, options AppendOptions) (AppendResult, er
 		if err != nil {
 			return result, err
 		}
-		drainSubscribers := startSubscribers(target, options)
+		// Subscribers have their own connections, so that acknowledgements do not queue behind their events.
+		subscriberDrivers, err := target.openDrivers(options.Target, 0)
+		if err != nil {
+			return result, err
+		}
+		drainSubscribers := startSubscribers(target, subscriberDrivers, options)
 		result = runAppendLoad(target, options)
 		if result.Delivery, err = drainSubscribers(); err != nil {
 			return result, err
@@ -104,7 +111,7 @@ func runAppendLoad(target loadedRealm, options AppendOptions) AppendResult {
 	traffic.Stop()
 	elapsed := time.Since(start)
 
-	result := AppendResult{Options: options, Server: stopMeter(), Latency: measured.Summarize()}
+	result := AppendResult{Options: options, Server: stopMeter(), Latency: measured.Summarize(), UnsentCount: traffic.UnsentCount()}
 	acknowledgedCount := result.Latency.Count - result.Latency.FailedCount
 	result.AppendsPerSecond = divide(acknowledgedCount, elapsed.Seconds())
 	result.ClientCPUSecondsPerMillion = divide(1e6*(readOwnCPUSeconds()-clientCPUSeconds), acknowledgedCount)
@@ -117,14 +124,14 @@ func runAppendLoad(target loadedRealm, options AppendOptions) AppendResult {
 
 // startSubscribers returns a function that waits until the subscribers have all
 // acknowledged events, verifies them and returns their delivery latency.
-func startSubscribers(target loadedRealm, options AppendOptions) (drain func() (load.Latency, error)) {
+func startSubscribers(target loadedRealm, drivers []load.Driver, options AppendOptions) (drain func() (load.Latency, error)) {
 	var deliveries load.Recorder
 	var subscribers []*load.Subscriber
 	ledger, measuredFrom := target.writer.Ledger, time.Now().Add(time.Duration(options.Warmup))
 	ctx, cancel := context.WithCancel(target.ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range options.SubscriberCount {
-		driver := target.drivers[index%len(target.drivers)]
+		driver := drivers[index%len(drivers)]
 		subscriber := ledger.NewRealmSubscriber(driver, target.newReplayRequest().After)
 		if options.Subscription == SubscriptionStream {
 			subscriber = ledger.NewStreamSubscriber(driver, index%ledger.StreamCount())

@@ -18,15 +18,32 @@ type Traffic struct {
 	// Completions receives every append when it ends, for a time series.
 	Completions Recorder
 
-	writer    *Writer
-	abort     context.CancelCauseFunc
-	isStopped atomic.Bool
-	senders   sync.WaitGroup
-	phase     atomic.Pointer[Recorder]
+	writer      *Writer
+	abort       context.CancelCauseFunc
+	isStopped   atomic.Bool
+	senders     sync.WaitGroup
+	phase       atomic.Pointer[phase]
+	unsentCount atomic.Int64
 
 	gapMutex       sync.Mutex
 	acknowledgedAt time.Time
 	longestGap     time.Duration
+}
+
+// phase is the appends that are due from startedAt until the start of the next phase.
+type phase struct {
+	Recorder
+	startedAt time.Time
+	previous  *phase
+}
+
+// scheduleAppend selects the phase by dueAt, which is in the past if the dispatcher lags.
+func (t *Traffic) scheduleAppend(dueAt time.Time) scheduledAppend {
+	current := t.phase.Load()
+	for current.previous != nil && dueAt.Before(current.startedAt) {
+		current = current.previous
+	}
+	return scheduledAppend{dueAt: dueAt, phase: &current.Recorder}
 }
 
 // scheduledAppend is an append that is due.
@@ -52,7 +69,7 @@ func (w *Writer) StartClosedLoop(ctx context.Context, abort context.CancelCauseF
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			for !traffic.isStopped.Load() && ctx.Err() == nil {
-				traffic.sendAppend(ctx, session, scheduledAppend{dueAt: time.Now(), phase: traffic.phase.Load()})
+				traffic.sendAppend(ctx, session, traffic.scheduleAppend(time.Now()))
 			}
 		})
 	}
@@ -86,13 +103,14 @@ func (t *Traffic) dispatchAppends(ctx context.Context, interval time.Duration) e
 	spareSenderCount := min(maxOpenLoopAppends, maxOpenLoopBytes/t.writer.workload.estimatePayloadBytes())
 	for !t.isStopped.Load() && ctx.Err() == nil {
 		for now := time.Now(); !dueAt.After(now); dueAt = dueAt.Add(interval) {
-			next := scheduledAppend{dueAt: dueAt, phase: t.phase.Load()}
+			next := t.scheduleAppend(dueAt)
 			select {
 			case idleSenders <- next:
 				continue
 			default:
 			}
 			if spareSenderCount == 0 {
+				t.unsentCount.Add(1)
 				next.phase.Record(0, false)
 				t.Completions.Record(0, false)
 				continue
@@ -152,10 +170,13 @@ func (t *Traffic) TakeLongestGap() time.Duration {
 // StartPhase returns a recorder for the appends that are due from now until the
 // next call, however late they end. It is complete after Stop.
 func (t *Traffic) StartPhase() *Recorder {
-	phase := new(Recorder)
-	t.phase.Store(phase)
-	return phase
+	next := &phase{startedAt: time.Now(), previous: t.phase.Load()}
+	t.phase.Store(next)
+	return &next.Recorder
 }
+
+// UnsentCount returns how many appends of all phases failed because too many were in flight.
+func (t *Traffic) UnsentCount() int64 { return t.unsentCount.Load() }
 
 // Stop starts no further append and waits for the outcomes of those in flight.
 func (t *Traffic) Stop() {
