@@ -3,6 +3,7 @@ package shipping
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -88,16 +89,19 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 		SyncLatency: status.SyncLatency, CommitLatency: status.CommitLatency,
 		CommitIndex: uint64(status.CommitIndex), AppliedIndex: uint64(status.AppliedIndex),
 		PacedBytes:      c.throttle.pacedBytes.Load(),
-		PeersCatchingUp: view.ArePeersCatchingUp(), PeersCongested: view.ArePeersCongested(status.Leader),
+		CatchingUpPeers: view.CountCatchingUpPeers(), PeersCongested: view.ArePeersCongested(status.Leader),
 	})
 	c.throttle.setRate(c.pacer.Rate())
+	if sampleDue && view.Local.CatchingUp {
+		slog.Debug("catching up", "limit_bytes_per_second", int(c.pacer.Rate()), "congested", view.Local.Congested, "sync_latency", status.SyncLatency, "commit_latency", status.CommitLatency)
+	}
 	if sampleDue {
 		c.sampleStatus(now)
 	}
 	c.publishReport(now, view.Local, sampleDue)
 
 	next := c.publishedAt.Add(plan.ReportInterval)
-	if view.Local.CatchingUp || view.ArePeersCatchingUp() {
+	if view.Local.CatchingUp || view.CountCatchingUpPeers() > 0 {
 		next = now.Add(plan.PacerInterval)
 	} else if len(view.Local.Links) > 0 {
 		next = c.sampledAt.Add(sampleInterval)

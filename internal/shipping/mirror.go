@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +22,8 @@ type mirror struct {
 	shipper *Shipper
 	origin  string
 	started sync.Once
+	// hasBacklog is plan.View.HasBacklog.
+	hasBacklog atomic.Bool
 
 	// syncMutex keeps a truncation from falling between a sync and the mark that describes it.
 	syncMutex sync.Mutex
@@ -42,6 +45,7 @@ type mirrorState struct {
 	// syncedEnd is the end at the last sync, and durable the last append boundary up to it.
 	syncedEnd api.Position
 	durable   event.Mark
+	syncedAt  time.Time
 }
 
 func (m *mirror) loadState() mirrorState {
@@ -83,6 +87,9 @@ func (m *mirror) buildReport() plan.MirrorReport {
 // assignSource points the writer at the source that view calls for, or at none unless enabled.
 func (m *mirror) assignSource(now time.Time, view *plan.View, enabled bool) {
 	origin := convertOrigin(m.shipper.readOrigin(m.origin))
+	if hadBacklog := m.hasBacklog.Swap(view.HasBacklog(origin)); hadBacklog && m.needsSync(now) {
+		m.requestSync()
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var failed []plan.Source
@@ -152,9 +159,9 @@ func containsMark(log *storage.Log, mark event.Mark) bool {
 
 func (m *mirror) requestSync() { notify.Signal(m.shipper.mirrors.syncDue) }
 
-func (m *mirror) needsSync() bool {
+func (m *mirror) needsSync(now time.Time) bool {
 	state := m.loadState()
-	return state.log != nil && state.log.End() != state.syncedEnd
+	return state.log != nil && state.log.End() != state.syncedEnd && (!m.hasBacklog.Load() || now.Sub(state.syncedAt) >= backlogSyncInterval)
 }
 
 func (m *mirror) syncLog() error {
@@ -169,7 +176,7 @@ func (m *mirror) syncLog() error {
 		return fmt.Errorf("sync the mirror of realm %q: %w", m.origin, err)
 	}
 	if err == nil {
-		state.syncedEnd = end
+		state.syncedEnd, state.syncedAt = end, time.Now()
 		state.durable, err = state.log.BoundaryAt(end)
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"time"
 
@@ -16,8 +17,10 @@ import (
 )
 
 const (
-	minRetryDelay = 100 * time.Millisecond
-	maxRetryDelay = 2 * time.Second
+	// maxWindowBytes covers 50 Mbit/s at 600 ms, and bounds the memory of a link's transfer.
+	maxWindowBytes = 5 << 20
+	minRetryDelay  = 100 * time.Millisecond
+	maxRetryDelay  = 2 * time.Second
 	// fencedRetryDelay spares the uplink of an incarnation that will never be accepted.
 	fencedRetryDelay = 10 * time.Minute
 	// persistentFailures is the count of failures without progress that is worth a warning.
@@ -93,9 +96,7 @@ func (w *mirrorWriter) fetchFromLink(ctx context.Context, id plan.LinkID, log *s
 	}
 	defer stream.Close()
 	conn, throttle := &lineageConn{ReadWriteCloser: stream, origin: origin}, w.shipper.throttle
-	err = transfer.Fetch(ctx, conn, w.origin, log, transfer.FetchOptions{
-		VerifyChain: true, Pace: throttle.newPace(throttle.receiving), OnProgress: w.handleProgress,
-	})
+	err = w.fetchLog(ctx, conn, log, transfer.FetchOptions{VerifyChain: true, Pace: throttle.newPace(throttle.receiving, &w.hasBacklog)})
 	return conn.lineage, err
 }
 
@@ -105,8 +106,8 @@ func (w *mirrorWriter) fetchFromPeer(ctx context.Context, name string, log *stor
 		return err
 	}
 	defer conn.Close()
-	pace := w.shipper.throttle.newPace(w.shipper.throttle.receiving)
-	return transfer.Fetch(ctx, conn, w.origin, log, transfer.FetchOptions{
+	pace := w.shipper.throttle.newPace(w.shipper.throttle.receiving, &w.hasBacklog)
+	return w.fetchLog(ctx, conn, log, transfer.FetchOptions{
 		// What comes from a link has been paced there. Only a rebuild needs a limit of its own.
 		Pace: func(ctx context.Context, byteCount int) error {
 			if w.shipper.view.Load().Local.Whole {
@@ -114,11 +115,19 @@ func (w *mirrorWriter) fetchFromPeer(ctx context.Context, name string, log *stor
 			}
 			return pace(ctx, byteCount)
 		},
-		OnProgress: w.handleProgress,
 	})
 }
 
-func (w *mirrorWriter) handleProgress(_, _ api.Position) { w.requestSync() }
+func (w *mirrorWriter) fetchLog(ctx context.Context, conn io.ReadWriteCloser, log *storage.Log, options transfer.FetchOptions) error {
+	sink := &limitedSink{Sink: log, cores: w.shipper.throttle.cores, hasBacklog: &w.hasBacklog}
+	defer sink.releaseCore()
+	options.MaxWindowBytes = maxWindowBytes
+	options.OnProgress = func(_, _ api.Position) {
+		sink.releaseCore()
+		w.requestSync()
+	}
+	return transfer.Fetch(ctx, conn, w.origin, sink, options)
+}
 
 func (w *mirrorWriter) handleFork(ctx context.Context, generation uint64, source plan.Source, fork *transfer.ForkError, lineage store.Lineage) {
 	origin := w.shipper.readOrigin(w.origin)

@@ -21,6 +21,8 @@ const (
 	// it. That leaves the disk to the WAL however many origins are live.
 	minSyncRound       = 15 * time.Millisecond
 	syncRoundPerMirror = time.Millisecond
+	// backlogSyncInterval applies to a mirror with a backlog. Each sync also decodes and hashes a block.
+	backlogSyncInterval = 200 * time.Millisecond
 )
 
 // mirrorSet has the mirrors of a node. Mirrors are never removed.
@@ -90,7 +92,7 @@ func (s *mirrorSet) runSyncs(ctx context.Context) error {
 		round.SetLimit(syncConcurrency)
 		start, duration := time.Now(), time.Duration(0)
 		for _, mirror := range s.list() {
-			if mirror.needsSync() {
+			if mirror.needsSync(start) {
 				round.Go(mirror.syncLog)
 				duration += syncRoundPerMirror
 			}
@@ -98,7 +100,9 @@ func (s *mirrorSet) runSyncs(ctx context.Context) error {
 		if err := round.Wait(); err != nil && ctx.Err() == nil {
 			return err
 		}
-		s.shipper.requestStep()
+		if duration > 0 {
+			s.shipper.requestStep()
+		}
 		_ = notify.Sleep(ctx, max(minSyncRound, duration)-time.Since(start))
 	}
 }

@@ -2,12 +2,14 @@ package shipping
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/transfer"
 )
 
 const (
@@ -25,10 +27,17 @@ type throttle struct {
 	sending, receiving *rate.Limiter
 	// pacedBytes counts the bytes beyond the transfers' own allowances.
 	pacedBytes atomic.Uint64
+	// cores has an element for each transfer that is storing a backlog. Some cores
+	// stay free: with none, Go polls the network only every 10 ms, and each step of
+	// a live append waits that long. Feedback on the rate is too slow to prevent it.
+	cores chan struct{}
 }
 
 func newThrottle() *throttle {
-	return &throttle{sending: rate.NewLimiter(plan.MinCatchUpRate, turnBytes), receiving: rate.NewLimiter(plan.MinCatchUpRate, turnBytes)}
+	return &throttle{
+		sending: rate.NewLimiter(plan.MinCatchUpRate, turnBytes), receiving: rate.NewLimiter(plan.MinCatchUpRate, turnBytes),
+		cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)),
+	}
 }
 
 func (t *throttle) setRate(bytesPerSecond float64) {
@@ -36,13 +45,14 @@ func (t *throttle) setRate(bytesPerSecond float64) {
 	t.receiving.SetLimit(rate.Limit(bytesPerSecond))
 }
 
-// newPace returns the Pace option of one transfer, which draws on shared.
-func (t *throttle) newPace(shared *rate.Limiter) func(context.Context, int) error {
+// newPace returns the Pace option of one transfer, which draws on shared. It has no
+// allowance of its own while hasBacklog is set.
+func (t *throttle) newPace(shared *rate.Limiter, hasBacklog *atomic.Bool) func(context.Context, int) error {
 	allowance := rate.NewLimiter(liveBytesPerSecond, liveBurstBytes)
 	return func(ctx context.Context, byteCount int) error {
 		for ; byteCount > 0; byteCount -= turnBytes {
 			count := min(byteCount, turnBytes)
-			if allowance.AllowN(time.Now(), count) {
+			if !hasBacklog.Load() && allowance.AllowN(time.Now(), count) {
 				continue
 			}
 			if err := shared.WaitN(ctx, count); err != nil {
@@ -51,5 +61,29 @@ func (t *throttle) newPace(shared *rate.Limiter) func(context.Context, int) erro
 			t.pacedBytes.Add(uint64(count))
 		}
 		return nil
+	}
+}
+
+// limitedSink stores a backlog only while it holds one of the throttle's cores.
+type limitedSink struct {
+	transfer.Sink
+	cores      chan struct{}
+	hasBacklog *atomic.Bool
+	holdsCore  bool
+}
+
+func (s *limitedSink) AppendBlock(raw []byte, verifyChain bool) error {
+	if !s.holdsCore && s.hasBacklog.Load() {
+		s.cores <- struct{}{}
+		s.holdsCore = true
+	}
+	return s.Sink.AppendBlock(raw, verifyChain)
+}
+
+// releaseCore must be called before the transfer waits for more input.
+func (s *limitedSink) releaseCore() {
+	if s.holdsCore {
+		<-s.cores
+		s.holdsCore = false
 	}
 }

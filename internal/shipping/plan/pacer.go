@@ -2,17 +2,15 @@ package plan
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
 const (
 	// PacerInterval is how often Pacer.Step expects to be called during catch-up.
 	PacerInterval = 100 * time.Millisecond
-	// MinCatchUpRate, in bytes per second per node, keeps live load from starving catch-up.
+	// MinCatchUpRate, in bytes per second, keeps live load from starving catch-up. It
+	// fills one link of 50 Mbit/s, and is divided among the nodes that are catching up.
 	MinCatchUpRate = 8 << 20
-	// initialCatchUpRate is where each catch-up starts.
-	initialCatchUpRate = 16 << 20
 
 	rateIncrease = 1.15
 	rateDecrease = 0.7
@@ -37,8 +35,9 @@ type LoadSample struct {
 	CommitIndex, AppliedIndex  uint64
 	// PacedBytes is the cumulative count of catch-up bytes on this node.
 	PacedBytes uint64
-	// PeersCatchingUp and PeersCongested come from the View methods of the same names.
-	PeersCatchingUp, PeersCongested bool
+	// CatchingUpPeers is View.CountCatchingUpPeers, and PeersCongested is View.ArePeersCongested.
+	CatchingUpPeers int
+	PeersCongested  bool
 }
 
 // Pacer sets a node's catch-up rate by feedback. It learns the latency of live
@@ -50,16 +49,14 @@ type Pacer struct {
 	previousAt time.Time
 	activeAt   time.Time
 	baselines  [2]float64
-	rate       float64
-	congested  bool
+	// rate is for the whole realm, and 0 without a catch-up.
+	rate      float64
+	congested bool
 }
 
-// Rate returns the allowed catch-up bytes per second.
+// Rate returns this node's allowed catch-up bytes per second.
 func (p *Pacer) Rate() float64 {
-	if p.rate == 0 {
-		return initialCatchUpRate
-	}
-	return p.rate
+	return max(p.rate, MinCatchUpRate) / float64(1+p.previous.CatchingUpPeers)
 }
 
 // IsCongested reports whether this node's live work is slower than its baseline during a catch-up.
@@ -82,7 +79,7 @@ func (p *Pacer) Step(now time.Time, sample LoadSample) {
 	if usedRate > 0 {
 		p.activeAt = now
 	}
-	if now.Sub(p.activeAt) >= catchUpPause && !sample.PeersCatchingUp {
+	if now.Sub(p.activeAt) >= catchUpPause && sample.CatchingUpPeers == 0 {
 		p.rate, p.congested = 0, false
 		if hasLiveWork {
 			p.updateBaselines(sample, elapsed, idleBaselineTime)
@@ -90,10 +87,10 @@ func (p *Pacer) Step(now time.Time, sample LoadSample) {
 		return
 	}
 	p.congested = hasLiveWork && p.exceedsBaselines(sample) || sample.CommitIndex > sample.AppliedIndex+maxApplyLag
-	switch p.rate = p.Rate(); {
+	switch p.rate = max(p.rate, MinCatchUpRate); {
 	case p.congested || sample.PeersCongested:
 		p.rate = max(MinCatchUpRate, p.rate*rateDecrease)
-	case usedRate > p.rate/2:
+	case usedRate > p.Rate()*3/4:
 		p.rate *= rateIncrease
 	}
 	if hasLiveWork && p.rate == MinCatchUpRate {
@@ -124,9 +121,14 @@ func (p *Pacer) updateBaselines(sample LoadSample, elapsed, timeConstant time.Du
 	}
 }
 
-// ArePeersCatchingUp reports whether another node of the realm paces a transfer.
-func (v *View) ArePeersCatchingUp() bool {
-	return slices.ContainsFunc(v.Reports, func(report *Report) bool { return report.CatchingUp && report != v.Local })
+// CountCatchingUpPeers returns the count of other nodes that pace a transfer.
+func (v *View) CountCatchingUpPeers() (count int) {
+	for _, report := range v.Reports {
+		if report.CatchingUp && report != v.Local {
+			count++
+		}
+	}
+	return count
 }
 
 // ArePeersCongested reports whether congestion on other nodes slows commits: on

@@ -71,6 +71,12 @@ func (v *View) chooseLongerCopy(origin Origin, current Source, failed []Source) 
 	return peer
 }
 
+// HasBacklog reports whether this node is so far behind on origin that throughput matters more than latency.
+func (v *View) HasBacklog(origin Origin) bool {
+	const minBacklogEvents = 20_000
+	return max(v.bestOffers[origin.Realm].End, origin.Watermark.Position) > v.Local.findCopy(origin).End+minBacklogEvents
+}
+
 // ForkResponse is what a node does when its source has another history than its mirror.
 type ForkResponse int
 
