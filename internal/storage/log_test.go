@@ -198,3 +198,29 @@ func TestLookupsFailWithoutIDsAndAfterClose(t *testing.T) {
 	f.openLog()
 	f.checkAllEvents()
 }
+
+// runDuringIndexRead calls action once, in the middle of the next read of an index file.
+func (f *fixture) runDuringIndexRead(action func()) {
+	f.fs.SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationRead && strings.HasPrefix(path, indexPath) {
+			f.fs.SetHook(nil)
+			action()
+		}
+		return nil
+	})
+}
+
+func TestSlowReaderSurvivesMergeAndCachesNoStaleHead(t *testing.T) {
+	f := newFixture(t, 31, 10)
+	f.appendToStreams(10, func(int) string { return "r/hot" })
+	f.reopenLog()
+	f.runDuringIndexRead(func() {
+		f.appendEvents(100)
+		f.finishMaintenance()
+	})
+	head, err := f.log.Head("r/hot", 10)
+	require.NoError(t, err)
+	require.Equal(t, Head{Version: 9}, head)
+	require.Len(t, f.events, 110)
+	f.checkAllEvents()
+}

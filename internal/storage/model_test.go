@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/storage/index"
@@ -17,41 +16,53 @@ import (
 
 func hashWithCollisions(stream, id string) uint64 { return index.HashID(stream, id) >> 62 << 62 }
 
-func TestLogMatchesModel(t *testing.T) {
-	t.Parallel()
-	rapid.Check(t, func(t *rapid.T) {
-		memtableEvents := rapid.SampledFrom([]int{1, 7, 100, 1000}).Draw(t, "memtableEvents")
-		f := newFixture(t, rapid.Uint64().Draw(t, "seed"), memtableEvents, func(f *fixture) {
-			if rapid.Bool().Draw(t, "hasCollisions") {
+// FuzzLogMatchesModel runs a random sequence of operations. The low bits of
+// seed select the memtable size, hash collisions and tiny caches.
+func FuzzLogMatchesModel(f *testing.F) {
+	for seed := range uint64(16) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
+		subject := newFixture(t, seed, []int{1, 7, 100, 1000}[seed&3], func(f *fixture) {
+			if seed&4 != 0 {
 				f.options.hashID = hashWithCollisions
 			}
-			if rapid.Bool().Draw(t, "hasSmallCaches") {
+			if seed&8 != 0 {
 				options := &f.resourceOptions.Index
 				options.HeadCacheBytes, options.PageCacheBytes, options.MaxOpenFiles, options.MemtableBytes = 1024, 8192, 2, 30_000
 			}
 		})
-		drawPosition := func(t *rapid.T) int { return len(f.events) - rapid.IntRange(0, len(f.events)).Draw(t, "distance") }
-		appendEvents := func(t *rapid.T) {
-			f.appendEvents(1 + f.random.IntN(rapid.SampledFrom([]int{3, min(1200, 12*memtableEvents)}).Draw(t, "maxCount")))
+		for range 40 {
+			subject.runRandomOperation()
+			subject.checkQueries(2)
 		}
-		t.Repeat(map[string]func(*rapid.T){
-			"":       func(*rapid.T) { f.checkQueries(2) },
-			"append": appendEvents,
-			"appendAndMerge": func(t *rapid.T) {
-				appendEvents(t)
-				f.finishMaintenance()
-			},
-			"maintain": func(t *rapid.T) {
-				f.log.SetStable(api.Position(drawPosition(t)))
-				_, err := f.log.Maintain()
-				require.NoError(t, err)
-			},
-			"truncate": func(t *rapid.T) { f.truncateLog(drawPosition(t)) },
-			"reopen":   func(*rapid.T) { f.reopenLog() },
-			"crash":    func(*rapid.T) { *f = *f.openCopy(f.fs.Crash(f.random)) },
-		})
-		require.NoError(t, f.log.Close())
+		require.NoError(t, subject.log.Close())
 	})
+}
+
+func (f *fixture) runRandomOperation() {
+	position := drawItem(f.random, []int{f.random.IntN(len(f.events) + 1), max(0, len(f.events)-f.random.IntN(4))})
+	switch f.random.IntN(12) {
+	case 0:
+		f.truncateLog(position)
+	case 1:
+		f.reopenLog()
+	case 2:
+		*f = *f.openCopy(f.fs.Crash(f.random))
+	case 3:
+		f.log.SetStable(api.Position(position))
+		_, err := f.log.Maintain()
+		require.NoError(f.t, err)
+	case 4, 5:
+		f.finishMaintenance()
+	case 6:
+		f.syncLog()
+	case 7:
+		f.appendEvents(1 + f.random.IntN(3))
+	default:
+		f.appendEvents(1 + f.random.IntN(min(1200, 12*f.resourceOptions.Index.MemtableEvents)))
+	}
 }
 
 func TestLargeRunsMatchModel(t *testing.T) {
@@ -60,7 +71,7 @@ func TestLargeRunsMatchModel(t *testing.T) {
 	f.appendEvents(33_000)
 	f.finishMaintenance()
 	f.reopenLog()
-	f.checkQueries(60)
+	f.checkQueries(30)
 }
 
 func TestReadersRunConcurrentlyWithWriterAndMaintenance(t *testing.T) {

@@ -148,3 +148,27 @@ func BenchmarkMirrors(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkHotStream finds 1,000 positions from a random version of a stream with 100 million versions.
+func BenchmarkHotStream(b *testing.B) {
+	const versionCount, pageLength = 100_000_000, 1000
+	x, err := Open(&vfs.OS{}, b.TempDir(), &countingSource{}, Options{Resources: NewResources(ResourceOptions{})})
+	require.NoError(b, err)
+	defer x.Close()
+	var entries [101]Entry
+	for batchIndex := range api.Version(versionCount / 100) {
+		for offset := range api.Version(100) {
+			entries[offset] = Entry{Stream: "site-01/hot", Type: "T", Head: Head{Version: 100*batchIndex + offset}}
+		}
+		entries[100] = Entry{Stream: "site-01/other", Type: "T", Head: Head{Version: batchIndex}}
+		x.Append(entries[:])
+		_, err := x.Maintain()
+		require.NoError(b, err)
+	}
+	for b.Loop() {
+		version := rand.N(api.Version(versionCount - pageLength))
+		positions, err := x.ReadPositions("site-01/hot", version, pageLength, x.End())
+		require.NoError(b, err)
+		require.EqualValues(b, version+version/100+1, positions[0])
+	}
+}

@@ -14,7 +14,7 @@ import (
 )
 
 func FuzzFooter(f *testing.F) {
-	f.Add((&footer{extent: extent{5, 900}, treePageCount: 3, streamCount: 7, commonPrefix: "r/"}).encode()[5:])
+	f.Add((&footer{extent: extent{5, 900}, treePageCount: 3, streamCount: 7, commonPrefix: "r/"}).encode()[5:50])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		decoded, err := decodeFooter(codec.EncodeEnvelope(runFormatVersion, payload))
 		if err != nil {

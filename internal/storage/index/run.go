@@ -71,7 +71,8 @@ func decodeFooter(page []byte) (footer, error) {
 		extent: extent{first: mark.Position + 1 - api.Position(eventCount), last: mark.Position}, chainHash: mark.Hash,
 		treePageCount: readCount(), streamCount: readCount(), streamFilterBlocks: readCount(), commonPrefix: reader.Text(),
 	}
-	if reader.Err() != nil || eventCount == 0 || eventCount > maxRunEvents || result.treePageCount == 0 || result.streamCount > eventCount {
+	if reader.Err() != nil || eventCount == 0 || eventCount > maxRunEvents || result.treePageCount == 0 ||
+		result.streamCount > eventCount || len(result.commonPrefix) > MaxNameBytes {
 		return footer{}, errMalformedPage
 	}
 	return result, nil
