@@ -53,6 +53,13 @@ it needs a shell on each node, and a second way to create Raft state.
 | `restore --from-mirror` until all five are ready | 10.8, 12.3, 13.7 |
 | `verify`, five nodes in turn | 14.0 (one run) |
 
+## What a surviving node can give back
+
+The first salvage test expected every event that the survivor had served, and got 1,002 of 1,301. A node records the
+commit index only with its next WAL write, so after a kill its last entries are on disk but not known to be committed.
+Including them would recover acknowledged events, but could also bring back an append that a later leader had overwritten
+and its client was told had failed. They stay out. The test now forces one more write, and the manual states the limit.
+
 ## Mistakes found by reading the code, not by tests
 
 - Nodes that lost only their Raft directories look empty to consensus, so `init` would have overwritten intact logs.

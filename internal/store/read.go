@@ -157,11 +157,11 @@ func (s *Store) waitForPosition(ctx context.Context, plan readPlan) error {
 }
 
 func (s *Store) repeatRead(ctx context.Context, plan readPlan, attempt readAttempt) error {
+	archiveCount := s.machine.View().CountArchives(plan.realm)
 	watch := s.watchers.add(plan.watchKey)
 	defer s.watchers.remove(watch)
 	ticker := time.NewTicker(plan.interval)
 	defer ticker.Stop()
-	archiveCount := s.machine.View().CountArchives(plan.realm)
 	for waited := time.Duration(0); ; {
 		changed, view := watch.Changed(), s.machine.View()
 		if view.CountArchives(plan.realm) != archiveCount {

@@ -12,6 +12,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/store/backup"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -41,7 +42,9 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 	var err error
 	if request.Stale && request.Realm == s.config.Realm {
 		// Even a damaged node may have the last copy of the log.
-		err = plan(s.machine.View())
+		if err = s.waitForReplay(ctx); err == nil {
+			err = plan(s.machine.View())
+		}
 	} else {
 		err = s.readOnce(ctx, request.Stale, plan)
 	}
@@ -56,6 +59,24 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 		})
 		return chunk, last, cmp.Or(err, ctx.Err())
 	}))
+}
+
+// waitForReplay waits until a restarted node has applied the committed entries of
+// its WAL. A damaged node may be unable to, which is then no error.
+func (s *Store) waitForReplay(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s.config.ReadTimeout)
+	defer cancel()
+	initial := s.consensus.Status()
+	for s.consensus.Status().AppliedIndex < initial.CommitIndex {
+		if notify.Sleep(ctx, retryInterval) == nil {
+			continue
+		}
+		if initial.Damaged {
+			return nil
+		}
+		return api.Errorf(api.CodeUnavailable, "node %s is still applying its WAL; repeat the request", s.config.Node)
+	}
+	return nil
 }
 
 // CheckRestoreTarget implements api.Maintenance.

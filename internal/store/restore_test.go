@@ -77,6 +77,21 @@ func TestRestoreRefusesBadBackupsAndResumesAfterInterruption(t *testing.T) {
 	require.Equal(t, source.replay(request), target.replay(request))
 }
 
+func TestResolvingAForkEndsTheSubscriptionsOfItsRealm(t *testing.T) {
+	t.Parallel()
+	node := startRealm(t, nil).nodes[0]
+	mirrorOrigin(machinetest.NewRealm(t, "site", 10), node)
+	awaitCode := startCall(t, func() (api.Code, error) {
+		_, err := node.readEvents(api.ReadEventsRequest{Realm: "site", After: 11, Wait: true, Stale: true})
+		return api.CodeOf(err), nil
+	})
+	waitUntil(t, "the reader waits", func() bool { return node.watchers.countWatches() == 1 })
+	require.NoError(t, node.CommitFork(t.Context(), "site", 0, "conflict", Lineage{{ID: "other"}}))
+	_, err := node.ResolveFork(t.Context(), api.ResolveForkRequest{Realm: "site"})
+	require.NoError(t, err)
+	require.Equal(t, api.CodeFailedPrecondition, awaitCode())
+}
+
 func TestEventsSurviveTheLossOfAllRaftState(t *testing.T) {
 	t.Parallel()
 	realm := startRealm(t, nil)

@@ -232,6 +232,57 @@ func TestForkIsReportedAndResolvedWithoutLosingEitherHistory(t *testing.T) {
 	}
 }
 
+func TestForkOfRolledBackDisksIsResolvedOrDropped(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.appendEvents("site-01", 1500)
+	local.Stop("site-01-1")
+	oldData := local.CopyData("site-01-1")
+	local.Restart("site-01-1")
+	rollBack := func() (mirrored []api.Event) {
+		local.appendEvents("site-01", 300)
+		mirrored = local.requireMirrored("hq", "site-01")
+		local.ReplaceData("site-01-1", oldData)
+		local.Restart("site-01-1")
+		local.appendEvents("site-01", 100)
+		local.WaitForStatus("hq-1", reportsFork)
+		return mirrored
+	}
+
+	oldHistory := rollBack()
+	local.requireSuccess("hq", "fork", "resolve", "site-01", "--archive", "before-rollback", "--yes")
+	local.requirePrefix("hq", "before-rollback", oldHistory)
+	newHistory := rollBack()
+	local.replaceAllDisks("site-01")
+	local.waitUntilSiteIsDisconnected()
+	local.requireSuccess("site-01", "restore", local.formatMirrorFlag(), "--yes")
+	local.appendEvents("site-01", 100)
+	local.requirePrefix("site-01", "site-01", newHistory)
+	restored := local.requireMirrored("hq", "site-01")
+	requireEachEventOnce(t, local.replay("hq-2", ""), slices.Concat(oldHistory, restored))
+}
+
+func TestUnshippedEventsAreSalvagedFromOneSurvivingNode(t *testing.T) {
+	local, path := startRestoreFleet(t, 3), filepath.Join(t.TempDir(), "salvaged.backup")
+	local.WaitForMirror("hq", "site-01")
+	local.Cut("site-01")
+	local.appendEvents("site-01", 1300)
+	expected := local.replay("site-01-2", "site-01")
+	// A WAL write records the commit index so far. Without the third node, this append needs one on the survivor.
+	local.Kill("site-01-3")
+	local.appendEvents("site-01", 1)
+	local.Kill(local.ListNodeNames("site-01")...)
+	local.Restart("site-01-2")
+	local.FetchStatus("site-01-2")
+	result := harness.RunCommand(t, "backup", "--endpoint", local.Node("site-01-2").GRPCAddress, "--no-discovery", "--stale", "--realm", "site-01", path)
+	require.Zero(t, result.ExitCode, result.Stderr)
+
+	local.replaceAllDisks("site-01")
+	local.requireSuccess("site-01", "restore", path, "--yes")
+	local.Heal("site-01")
+	local.requireMirrored("hq", "site-01")
+	local.requirePrefix("hq", "site-01", expected)
+}
+
 func requireEachEventOnce(t *testing.T, merged, expected []api.Event) {
 	counts := map[[3]string]int{}
 	for _, event := range merged {
