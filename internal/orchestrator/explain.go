@@ -152,7 +152,7 @@ func (e *explanation) classifyBlocker(name string, d diagnosis) (kind api.Blocke
 	err = e.withState(partition.Realm(name), func(state *model.State) {
 		target := state.Targets[name]
 		isBackground := target != nil && target.ComputeRank(d.Job.Info.Priority).Background
-		_, kind = state.NewCapacity().SelectWorker(d.Job, isBackground)
+		_, kind = state.NewCapacity().SelectWorker(d.Job, isBackground, "")
 	})
 	kind, message = e.describeCapacity(name, kind, d.Job.Info)
 	return kind, message, err

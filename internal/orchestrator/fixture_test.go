@@ -109,13 +109,14 @@ func (r *testRealm) startWorker(name string, slots int, labels ...string) (destr
 	process := model.WorkerProcess{Nonce: model.GenerateNonce()}
 	batch := model.NewBatch(r.store.Realm, process.Nonce)
 	batch.AddWorkerEvent(name, model.TypeWorkerRegistered, model.WorkerRegistered{WorkerProcess: process, Slots: slots, Labels: labels})
+	batch.Require(model.KindQueue.Stream(r.store.Realm, name), api.AnyVersion)
 	results, err := r.store.Append(r.t.Context(), batch.Appends()...)
 	require.NoError(r.t, err)
 	return startTask(r.t, func(ctx context.Context) {
 		var runs sync.WaitGroup
 		defer runs.Wait()
-		for event := range api.SubscribeStream(ctx, r.store, api.ReadStreamRequest{Stream: results[0].Stream, From: results[0].LastVersion}) {
-			if assignment, _ := model.Decode[model.Assignment](event); event.Type == model.TypeAssignmentCreated {
+		for event, err := range api.SubscribeStream(ctx, r.store, api.ReadStreamRequest{Stream: results[1].Stream, From: results[1].LastVersion + 1}) {
+			if assignment, _ := model.Decode[model.Assignment](event); err == nil && event.Type == model.TypeAssignmentCreated {
 				runs.Go(func() { r.simulateRun(ctx, assignment.RunID, process.Nonce) })
 			}
 		}

@@ -143,6 +143,20 @@ func TestTaintCrossesRealmsAndReachesWhatWasPublishedMeanwhile(t *testing.T) {
 	})
 }
 
+func TestRequestsOfARestoredRealmAreImportedOnce(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		site.applyJobs(newJob("a/{n}"))
+		hq.build("site/a/1")
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "site/a/1"})
+		site.requireIdle()
+		// This is the cursor of a site that has imported events which the restore has lost.
+		lost := model.StreamImported{Stream: model.KindOutbox.Stream("hq", "site"), Version: 50, Time: time.Now().Add(-time.Second)}
+		site.appendRaw(model.InboxStream("site"), api.NewEvent{Type: model.TypeStreamImported, Data: model.Encode(lost)})
+		hq.build("site/a/2")
+		require.Equal(t, []string{"site/a/1", "site/a/1", "site/a/2"}, site.readRuns().ListPartitions())
+	})
+}
+
 func TestCycleAcrossRealmsFailsWithTheCycleNamed(t *testing.T) {
 	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
 		hq.applyJobs(newJob("a", "@site/b"), newJob("c", "@site/d"))

@@ -42,19 +42,32 @@ func (o *Orchestrator) CreateWant(ctx context.Context, request api.CreateWantReq
 	return readBack(q, describeWant, id)
 }
 
-// checkBuildable refuses a local partition that no job matches, unless it is
-// built or requestStream shows that the request was accepted before. Whether
-// another realm has a job is for that realm to answer.
+// checkBuildable refuses a want or backfill that cannot be served. Whether
+// another realm has a job for the partition is for that realm to answer.
 func (q *query) checkBuildable(name, requestStream string) error {
-	if owner := partition.Realm(name); owner != q.config.Realm {
-		return q.checkDelivery(owner)
-	}
 	var job *model.Job
-	findJob := func(state *model.State) { job, _ = state.ActiveJobs().FindJob(name) }
+	var openWantCount int
 	// A match in a stale state is enough, because the scheduler decides again.
-	if err := q.fold.withState(q.ctx, findJob); err != nil || job != nil {
+	err := q.fold.withState(q.ctx, func(state *model.State) {
+		job, _ = state.ActiveJobs().FindJob(name)
+		openWantCount = len(state.Wants)
+	})
+	switch owner := partition.Realm(name); {
+	case err != nil:
 		return err
+	case openWantCount >= model.MaxOpenWants:
+		return api.Errorf(api.CodeOverloaded, "realm %q has %d open wants, which is the limit; use a backfill for many partitions", q.config.Realm, openWantCount)
+	case owner != q.config.Realm:
+		return q.checkDelivery(owner)
+	case job == nil:
+		return q.confirmMissingJob(name, requestStream)
 	}
+	return nil
+}
+
+// confirmMissingJob refuses a local partition that no job matches, unless it is
+// built or requestStream shows that the request was accepted before.
+func (q *query) confirmMissingJob(name, requestStream string) error {
 	isRepeated, err := q.reader.Exists(requestStream)
 	if err != nil || isRepeated {
 		return err
@@ -63,7 +76,7 @@ func (q *query) checkBuildable(name, requestStream string) error {
 		return err
 	}
 	for count := 0; ; count++ {
-		if err := q.fold.withState(q.ctx, findJob); err != nil || job != nil {
+		if _, err := q.findJobName(name); api.CodeOf(err) != api.CodeNotFound {
 			return err
 		}
 		if len(q.config.TrustedRealms) == 0 || count == jobImportCheckCount || notify.Sleep(q.ctx, jobImportCheckInterval) != nil {

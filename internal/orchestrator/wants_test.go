@@ -105,6 +105,22 @@ func TestFailuresAreRetriedWithBackoffAndCanBeRequestedAgain(t *testing.T) {
 	})
 }
 
+func TestRetryAvoidsTheWorkerThatFailed(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(newJob("a/{n}"))
+		site.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+			if run.Worker == "broken" {
+				return 0, model.NewRunFailure(model.ReasonLaunchFailed, "no such program")
+			}
+			return 0, success
+		})
+		site.startWorker("broken", 1)
+		site.startWorker("intact", 1)
+		site.build("site/a/1")
+		require.Equal(t, []string{model.ReasonLaunchFailed, "succeeded"}, site.readRuns().ListOutcomes())
+	})
+}
+
 func TestExpiredWantCancelsItsRun(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		site.applyJobs(newJob("a/{n}"))

@@ -120,6 +120,35 @@ func TestFlappingLeadersAndAStalledStoreCostNoLease(t *testing.T) {
 	hq.awaitOutcomes(slices.Repeat([]string{"succeeded"}, runCount)...)
 }
 
+func TestSteppingTheLeadersClockAffectsNoScheduleLeaseOrWant(t *testing.T) {
+	t.Parallel()
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3, Workers: 1}})
+	hq, start := connectBuilds(t, local, "hq"), time.Now().Truncate(time.Second)
+	hq.applyScript(buildtest.AwaitReleaseScript)
+	callBuilds(t, hq.CreateWant, api.CreateWantRequest{ID: "a", Partition: "hq/item/a", TTL: api.Duration(time.Hour)})
+	hq.awaitOutcomes("live")
+	job := buildtest.NewShellJob("tick/{time}", "true", hq.directory)
+	job.Schedule = &api.Schedule{Cron: "@every 1s", Partition: "tick/%Y-%m-%dT%H:%M:%S"}
+	hq.applyJobs(job)
+	for _, offset := range []time.Duration{365 * 24 * time.Hour, -365 * 24 * time.Hour} {
+		runCount, leader := len(hq.readRuns()), local.WaitForLeader("hq").Name
+		local.SetClockOffset(leader, offset)
+		require.True(t, buildtest.PollUntil(func() bool { return len(hq.readRuns()) >= runCount+3 }))
+		local.SetClockOffset(leader, 0)
+	}
+	buildtest.ReleaseJobs(t, hq.directory)
+	hq.awaitWant("a", api.WantSatisfied)
+	const layout = "hq/tick/2006-01-02T15:04:05"
+	wants := callBuilds(t, hq.ListWants, api.BuildListRequest{PartitionPrefix: "hq/tick/", Limit: api.MaxBuildListLimit}).Wants
+	newest, err := time.Parse(layout, wants[0].Partition)
+	require.NoError(t, err)
+	for index, want := range wants {
+		tick := newest.Add(-time.Duration(index) * time.Second)
+		require.Equal(t, tick.Format(layout), want.Partition)
+		require.WithinRange(t, tick, start, time.Now().Add(time.Second))
+	}
+}
+
 func TestBackfillBuildsEachPartitionOnceAcrossAPowerLoss(t *testing.T) {
 	t.Parallel()
 	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3, Workers: 2}})

@@ -89,7 +89,7 @@ func (s *State) endRun(run *Run, outcome RunOutcome, endedAt time.Time) {
 	case outcome.Reason == ReasonRequested:
 		s.decideTarget(run.Partition, WantOutcome{State: api.WantCanceled, RunID: run.ID, Message: outcome.Message})
 	case outcome.ConsumesAttempt() && retries:
-		target.FailedAttempts, target.RetryAt = run.Attempt, endedAt.Add(delay)
+		target.FailedAttempts, target.FailedWorker, target.RetryAt = run.Attempt, run.Worker, endedAt.Add(delay)
 	case outcome.ConsumesAttempt():
 		message := FormatMessage("attempt %d, the last, failed in run %s: %s", run.Attempt, run.ID, outcome.Message)
 		s.decideTarget(run.Partition, WantOutcome{State: api.WantFailed, RunID: run.ID, Message: message})

@@ -203,8 +203,7 @@ func mergeNames(first, second []string) []string {
 	return slices.Compact(merged)
 }
 
-// AddWorkerEvent adds an event to the stream of a worker, and to its queue so that the worker process sees it.
+// AddWorkerEvent adds an event to the stream of a worker.
 func (b *Batch) AddWorkerEvent(worker, eventType string, data any) {
-	b.Add(KindQueue.Stream(b.realm, worker), api.AnyVersion, eventType, data)
 	b.Add(KindWorker.Stream(b.realm, worker), api.AnyVersion, eventType, data)
 }

@@ -35,8 +35,9 @@ func (c *Capacity) Reserve(run *RunScheduled) {
 }
 
 // SelectWorker returns the least utilized worker that can run job now, or nil and the blocker.
-func (c *Capacity) SelectWorker(job *Job, background bool) (*Worker, api.BlockerKind) {
-	var selected *Worker
+// It selects failedWorker only if no other is free: a broken worker fails fast, so it is always the least utilized.
+func (c *Capacity) SelectWorker(job *Job, background bool, failedWorker string) (*Worker, api.BlockerKind) {
+	var selected, fallback *Worker
 	var selectedRunCount, poolSlots int
 	var poolLoad Load
 	for _, worker := range c.workers {
@@ -46,11 +47,15 @@ func (c *Capacity) SelectWorker(job *Job, background bool) (*Worker, api.Blocker
 		load := c.loads[Key{KindWorker, worker.Name}]
 		poolSlots += worker.Slots
 		poolLoad.Background += load.Background
-		if load.Total < worker.Slots && (selected == nil ||
-			cmp.Or(cmp.Compare(load.Total*selected.Slots, selectedRunCount*worker.Slots), cmp.Compare(worker.Name, selected.Name)) < 0) {
+		switch {
+		case load.Total >= worker.Slots:
+		case worker.Name == failedWorker:
+			fallback = worker
+		case selected == nil || cmp.Or(cmp.Compare(load.Total*selected.Slots, selectedRunCount*worker.Slots), cmp.Compare(worker.Name, selected.Name)) < 0:
 			selected, selectedRunCount = worker, load.Total
 		}
 	}
+	selected = cmp.Or(selected, fallback)
 	switch limit := job.Info.MaxConcurrency; {
 	case poolSlots == 0:
 		return nil, api.BlockerWorker

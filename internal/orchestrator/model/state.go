@@ -101,6 +101,7 @@ type Target struct {
 	Wants            []*Want `json:"-"`
 	Run              *Run    `json:"-"`
 	FailedAttempts   int
+	FailedWorker     string
 	RetryAt          time.Time
 	DiscoveredInputs []string
 }
@@ -200,6 +201,11 @@ func (s *State) notify(kind Kind, name string) {
 		s.observe(Key{kind, name})
 	}
 }
+
+// MaxOpenWants bounds the memory of a State. At this count, wants from clients
+// are refused and schedules wait; backfills wait at half of it. Wants that
+// accepted work needs (inputs, rebuilds, imports) are never refused.
+const MaxOpenWants = 200_000
 
 // JobSet is the jobs that one realm runs, in order of precedence. It is immutable.
 type JobSet []*Job

@@ -29,7 +29,8 @@ const (
 	KindConsumer Kind = "consumer"
 	// KindWorker has a worker name, and holds its registrations.
 	KindWorker Kind = "worker"
-	// KindQueue has a worker name, and is the only stream that the worker follows.
+	// KindQueue has a worker name. Workers never write it, and execute only the
+	// runs in it, so a worker's credentials cannot make another worker run a command.
 	KindQueue Kind = "queue"
 	// KindSchedule has the NAME of a job stream.
 	KindSchedule Kind = "schedule"

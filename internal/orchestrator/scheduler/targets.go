@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -190,8 +191,10 @@ func (s *Scheduler) assignRuns() {
 		if !found {
 			return
 		}
+		// The target is gone if its last want has ended and its key is still dirty.
+		target := cmp.Or(s.state.Targets[name], &model.Target{})
 		// Inputs are read again, because one may have been tainted while the partition was queued.
-		if worker, _ := capacity.SelectWorker(class.job, class.background); worker == nil {
+		if worker, _ := capacity.SelectWorker(class.job, class.background, target.FailedWorker); worker == nil {
 			fullClasses[class] = true
 		} else if ready := s.evaluatePartition(name); ready != nil {
 			s.scheduleRun(name, ready, worker, capacity)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kolvana/realmlog/api"
@@ -56,7 +57,7 @@ func (c Config) validate() error {
 	return err
 }
 
-// worker appends nothing while it is idle. It follows its queue stream, and the
+// worker appends nothing while it is idle. It follows its two streams, and the
 // scheduler learns of its loss from the first run that it does not start.
 type worker struct {
 	Config
@@ -92,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		stop(supervisor.ErrExited)
 	}()
 
-	stop(w.followQueue(stopping))
+	stop(w.serve(stopping))
 	defer time.AfterFunc(shutdownTimeout, stopReporting).Stop()
 	if w.realm != "" {
 		_, _ = w.appendWorkerEvent(reporting, model.TypeWorkerStopped, model.WorkerProcess{Nonce: w.nonce})
@@ -121,65 +122,86 @@ func (w *worker) startSupervisor() error {
 	return nil
 }
 
-func (w *worker) followQueue(ctx context.Context) error {
+func (w *worker) serve(ctx context.Context) error {
 	status, err := retryCall(ctx, func() (api.Status, error) { return w.Store.Status(ctx) })
 	if err != nil {
 		return err
 	}
 	w.realm = status.Realm
-	queue, err := w.register(ctx)
+	// The end of the queue is read first, so that no assignment after the registration is missed.
+	queue := api.ReadStreamRequest{Stream: model.KindQueue.Stream(w.realm, w.Name), Limit: 1}
+	if page, err := retryCall(ctx, func() (api.StreamPage, error) { return w.Store.ReadStream(ctx, queue) }); err == nil {
+		queue.From = page.LastVersion + 1
+	} else if api.CodeOf(err) != api.CodeNotFound {
+		return err
+	}
+	registration, err := w.register(ctx)
 	if err != nil {
 		return err
 	}
-	for event, err := range api.SubscribeStream(ctx, w.Store, api.ReadStreamRequest{Stream: queue.Stream, From: queue.LastVersion + 1}) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return w.followStream(ctx, registration.Stream, registration.LastVersion+1, w.handleWorkerEvent)
+	})
+	group.Go(func() error { return w.followStream(ctx, queue.Stream, queue.From, w.handleQueueEvent) })
+	return group.Wait()
+}
+
+func (w *worker) followStream(ctx context.Context, stream string, from api.Version, handle func(context.Context, api.Event) error) error {
+	for event, err := range api.SubscribeStream(ctx, w.Store, api.ReadStreamRequest{Stream: stream, From: from}) {
 		if err == nil {
-			err = w.handleQueueEvent(ctx, event)
+			err = handle(ctx, event)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("stream %q is sealed; use another worker name", queue.Stream)
+	return fmt.Errorf("stream %q is sealed; use another worker name", stream)
 }
 
-func (w *worker) register(ctx context.Context) (queue api.AppendResult, err error) {
+func (w *worker) register(ctx context.Context) (result api.AppendResult, err error) {
 	registration := model.WorkerRegistered{WorkerProcess: model.WorkerProcess{Nonce: w.nonce}, Slots: w.Slots, Labels: w.Labels}
-	if queue, err = w.appendWorkerEvent(ctx, model.TypeWorkerRegistered, registration); err == nil {
+	if result, err = w.appendWorkerEvent(ctx, model.TypeWorkerRegistered, registration); err == nil {
 		slog.Info("worker registered", "realm", w.realm, "worker", w.Name, "slots", w.Slots)
 	}
-	return queue, err
+	return result, err
 }
 
-func (w *worker) appendWorkerEvent(ctx context.Context, eventType string, data any) (queue api.AppendResult, err error) {
+func (w *worker) appendWorkerEvent(ctx context.Context, eventType string, data any) (api.AppendResult, error) {
 	batch := model.NewBatch(w.realm, model.GenerateNonce())
 	batch.AddWorkerEvent(w.Name, eventType, data)
 	results, err := w.appendBatch(ctx, batch)
 	if err != nil {
-		return queue, err
+		return api.AppendResult{}, err
 	}
 	return results[0], nil
 }
 
-func (w *worker) handleQueueEvent(ctx context.Context, event api.Event) error {
-	data, err := model.Decode[struct {
-		model.Assignment
-		model.WorkerProcess
-	}](event)
+func (w *worker) handleWorkerEvent(ctx context.Context, event api.Event) error {
+	process, err := model.Decode[model.WorkerProcess](event)
 	switch {
 	case err != nil:
 		return model.SkipMalformed(event, err)
-	case event.Type == model.TypeAssignmentCreated:
-		w.startExecution(data.RunID, event.Position)
-	case event.Type == model.TypeAssignmentRevoked:
-		if revoke, found := w.revokers.Load(data.RunID); found {
-			revoke.(context.CancelFunc)()
-		}
-	case event.Type == model.TypeWorkerLost && data.Nonce == w.nonce:
+	case event.Type == model.TypeWorkerLost && process.Nonce == w.nonce:
 		_, err = w.register(ctx)
-	case event.Type == model.TypeWorkerRegistered && data.Nonce != w.nonce:
+	case event.Type == model.TypeWorkerRegistered && process.Nonce != w.nonce:
 		err = fmt.Errorf("another process has registered as worker %q in realm %q; give each worker its own name", w.Name, w.realm)
 	}
 	return err
+}
+
+func (w *worker) handleQueueEvent(_ context.Context, event api.Event) error {
+	switch assignment, err := model.Decode[model.Assignment](event); {
+	case err != nil:
+		return model.SkipMalformed(event, err)
+	case event.Type == model.TypeAssignmentCreated:
+		w.startExecution(assignment.RunID, event.Position)
+	case event.Type == model.TypeAssignmentRevoked:
+		if revoke, found := w.revokers.Load(assignment.RunID); found {
+			revoke.(context.CancelFunc)()
+		}
+	}
+	return nil
 }
 
 func (w *worker) startExecution(runID string, position api.Position) {
