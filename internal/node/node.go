@@ -74,6 +74,7 @@ func (n *node) openComponents() (err error) {
 	}
 	n.shipper, err = shipping.New(shipping.Config{
 		Realm: config.Realm, Node: config.Node, Store: n.store, Peers: peers, Links: n.links,
+		FS: &n.environment.disk, Directory: config.DataDirectory,
 		AcceptsLinks: n.listeners.link != nil, Uplinks: config.Uplinks, Relays: config.Relays,
 	})
 	if err != nil {

@@ -88,7 +88,7 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	c.pacer.Step(now, plan.LoadSample{
 		SyncLatency: status.SyncLatency, CommitLatency: status.CommitLatency,
 		CommitIndex: uint64(status.CommitIndex), AppliedIndex: uint64(status.AppliedIndex),
-		PacedBytes:      c.throttle.pacedBytes.Load(),
+		End: c.store.OwnLog().End(), PacedBytes: c.throttle.pacedBytes.Load(),
 		CatchingUpPeers: view.CountCatchingUpPeers(), PeersCongested: view.ArePeersCongested(status.Leader),
 	})
 	c.throttle.setRate(c.pacer.Rate())
@@ -140,7 +140,7 @@ func (c *coordinator) publishReport(now time.Time, local *plan.Report, withConta
 	due := !bytes.Equal(message, c.publishedReport) || now.Sub(c.publishedAt) >= plan.ReportInterval
 	c.publishedReport = message
 	if withContacts {
-		gossip.OriginContacts, gossip.LinkContacts = c.status.listContacts()
+		gossip.Contacts = c.status.listContacts()
 		message = gossip.Encode()
 		due = due || len(local.Links) > 0 && !bytes.Equal(message, c.publishedContacts)
 		c.publishedContacts = message

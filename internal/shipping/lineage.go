@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
@@ -17,6 +18,13 @@ const (
 )
 
 var errFenced = errors.New("the source belongs to an incarnation that a restore has ended")
+
+// isFenced reports whether a restore has ended the incarnation at the other end
+// of carried. Such a link is not used, so it cannot displace that of the new one.
+func (s *Shipper) isFenced(carried *link.Link) bool {
+	advertisement := carried.Advertisement()
+	return advertisement != nil && s.readOrigin(carried.ID.Realm).IsFenced(store.Lineage{{ID: advertisement.Incarnation}})
+}
 
 // writeLineage precedes the sender's side of a transfer between realms.
 func writeLineage(writer io.Writer, lineage store.Lineage) error {

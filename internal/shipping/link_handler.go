@@ -31,19 +31,25 @@ const (
 type linkHandler struct {
 	*Shipper
 	// ctx outlives the link, for the dials that replace it.
-	ctx context.Context
+	ctx         context.Context
+	incarnation string
 	// relayedContacts is what Advertise last returned, at relayedAt.
 	relayedContacts []plan.Contact
 	relayedAt       time.Time
 }
 
 func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
+	if h.incarnation == "" {
+		if lineage, _ := h.store.Lineage(h.config.Realm); len(lineage) > 0 {
+			h.incarnation = lineage[len(lineage)-1].ID
+		}
+	}
 	view := h.view.Load()
 	advertisement := plan.Advertisement{
-		HasQuorum: view.Local.HasQuorum,
-		Offers:    []plan.Offer{{Origin: h.config.Realm, End: h.store.OwnLog().End(), Distance: 1}},
+		HasQuorum: view.Local.HasQuorum, Incarnation: h.incarnation,
+		Offers: []plan.Offer{{Origin: h.config.Realm, End: h.store.OwnLog().End(), Distance: 1}},
 	}
-	if origin := h.readOrigin(carried.ID.Realm); origin.Fork == "" {
+	if origin := h.readOrigin(carried.ID.Realm); origin.Fork == "" && !h.isFenced(carried) {
 		advertisement.Confirmed = origin.Watermark.Position
 	}
 	var contacts []plan.Contact

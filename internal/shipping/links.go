@@ -10,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
@@ -49,6 +50,19 @@ func (l *linkSet) findLink(id plan.LinkID) *link.Link {
 		}
 	}
 	return nil
+}
+
+// openTransfer returns a connection for fetching origin over the link id.
+func (l *linkSet) openTransfer(id plan.LinkID, origin store.Origin) (*lineageConn, error) {
+	carried := l.findLink(id)
+	if carried == nil {
+		return nil, fmt.Errorf("the link to realm %q has closed", id.Realm)
+	}
+	stream, err := carried.OpenTransfer()
+	if err != nil {
+		return nil, err
+	}
+	return &lineageConn{ReadWriteCloser: stream, origin: origin}, nil
 }
 
 func (l *linkSet) acceptLinks() {
@@ -156,7 +170,7 @@ func (l *linkSet) buildReports(hasQuorum bool) (reports []plan.LinkReport) {
 			continue
 		}
 		report := plan.LinkReport{LinkID: carried.ID, RemoteNode: carried.Remote.Node, Degraded: !hasQuorum, Suspect: carried.IsSuspect()}
-		if advertisement := carried.Advertisement(); advertisement != nil {
+		if advertisement := carried.Advertisement(); advertisement != nil && !l.shipper.isFenced(carried) {
 			report.Open, report.Degraded = true, !hasQuorum || !advertisement.HasQuorum
 			for _, offer := range advertisement.Offers {
 				if l.shipper.policy.MayShip(carried.ID.Realm, offer.Origin) && l.shipper.readOrigin(offer.Origin).Fork == "" {

@@ -21,8 +21,6 @@ const (
 	maxWindowBytes = 5 << 20
 	minRetryDelay  = 100 * time.Millisecond
 	maxRetryDelay  = 2 * time.Second
-	// fencedRetryDelay spares the uplink of an incarnation that will never be accepted.
-	fencedRetryDelay = 10 * time.Minute
 	// persistentFailures is the count of failures without progress that is worth a warning.
 	persistentFailures = 5
 )
@@ -76,26 +74,18 @@ func (w *mirrorWriter) runAttempt(ctx context.Context, source plan.Source) {
 		w.handleFork(ctx, origin.Generation, source, fork, lineage)
 	}
 	delay := min(minRetryDelay<<min(w.failures, persistentFailures), maxRetryDelay)
-	if errors.Is(err, errFenced) {
-		delay = fencedRetryDelay
-	}
-	if w.failures++; w.failures == persistentFailures || delay == fencedRetryDelay {
+	if w.failures++; w.failures == persistentFailures {
 		slog.Warn("cannot copy a mirror; retrying", "origin", w.origin, "source", describeSource(source), "error", err)
 	}
 	w.avoidSource(source, delay)
 }
 
 func (w *mirrorWriter) fetchFromLink(ctx context.Context, id plan.LinkID, log *storage.Log, origin store.Origin) (store.Lineage, error) {
-	carried := w.shipper.links.findLink(id)
-	if carried == nil {
-		return nil, fmt.Errorf("the link to realm %q has closed", id.Realm)
-	}
-	stream, err := carried.OpenTransfer()
+	conn, err := w.shipper.links.openTransfer(id, origin)
 	if err != nil {
 		return nil, err
 	}
-	defer stream.Close()
-	conn, throttle := &lineageConn{ReadWriteCloser: stream, origin: origin}, w.shipper.throttle
+	throttle := w.shipper.throttle
 	err = w.fetchLog(ctx, conn, log, transfer.FetchOptions{VerifyChain: true, Pace: throttle.newPace(throttle.receiving, &w.hasBacklog)})
 	return conn.lineage, err
 }
@@ -105,7 +95,6 @@ func (w *mirrorWriter) fetchFromPeer(ctx context.Context, name string, log *stor
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
 	pace := w.shipper.throttle.newPace(w.shipper.throttle.receiving, &w.hasBacklog)
 	return w.fetchLog(ctx, conn, log, transfer.FetchOptions{
 		// What comes from a link has been paced there. Only a rebuild needs a limit of its own.

@@ -141,7 +141,7 @@ func (p *peerSet) receiveGossip(ctx context.Context, followed *peer) error {
 		for index := range gossip.Mirrors {
 			p.shipper.mirrors.addOrigin(gossip.Mirrors[index].Origin)
 		}
-		p.shipper.status.mergeContacts(p.shipper.readRealmClock(), gossip.OriginContacts, gossip.LinkContacts)
+		p.shipper.status.mergeContacts(p.shipper.readRealmClock(), gossip.Contacts)
 		followed.report.Store(&gossip.Report)
 		p.shipper.requestStep()
 	}

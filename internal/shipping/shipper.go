@@ -5,6 +5,7 @@ package shipping
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
+	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 type (
@@ -27,6 +29,9 @@ type (
 type Config struct {
 	Realm, Node string
 	Store       *store.Store
+	// Directory is the node's data directory in FS.
+	FS        vfs.FS
+	Directory string
 	// Peers reaches the nodes of Realm, and Links those of other realms.
 	Peers, Links transport.Network
 	// AcceptsLinks is true if Links has a listener. Realms that dial it are mirrored.
@@ -71,7 +76,7 @@ func New(config Config) (*Shipper, error) {
 		policy:   plan.Policy{Realm: config.Realm, Uplinks: config.Uplinks, Relays: config.Relays},
 		throttle: newThrottle(), status: newStatusTable(),
 	}
-	if err := s.policy.Validate(); err != nil {
+	if err := errors.Join(s.policy.Validate(), s.loadContacts()); err != nil {
 		return nil, err
 	}
 	s.view.Store(plan.NewView(&plan.Report{Node: config.Node}, nil))
@@ -97,6 +102,8 @@ func (s *Shipper) Run(ctx context.Context) error {
 	s.tasks.Go(func() { newCoordinator(s).run(ctx) })
 	s.tasks.Go(func() { s.proposeWatermarks(ctx) })
 	s.tasks.Go(func() { s.promoteLearners(ctx) })
+	s.tasks.Go(func() { s.repairMirrors(ctx) })
+	s.tasks.Go(func() { s.saveContacts(ctx) })
 	return s.mirrors.runSyncs(ctx)
 }
 

@@ -23,21 +23,21 @@ func newStatusTable() *statusTable {
 	return &statusTable{origins: plan.Contacts{}, links: plan.Contacts{}, meters: map[string]realmMeters{}}
 }
 
-func (t *statusTable) mergeContacts(now time.Time, origins, links []plan.Contact) {
+func (t *statusTable) mergeContacts(now time.Time, contacts plan.ContactLists) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, contact := range origins {
+	for _, contact := range contacts.Origins {
 		t.origins.Merge(now, contact)
 	}
-	for _, contact := range links {
+	for _, contact := range contacts.Links {
 		t.links.Merge(now, contact)
 	}
 }
 
-func (t *statusTable) listContacts() (origins, links []plan.Contact) {
+func (t *statusTable) listContacts() plan.ContactLists {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.origins.List(), t.links.List()
+	return plan.ContactLists{Origins: t.origins.List(), Links: t.links.List()}
 }
 
 func (t *statusTable) findOriginContact(realm string) (plan.Contact, bool) {
@@ -50,7 +50,7 @@ func (t *statusTable) findOriginContact(realm string) (plan.Contact, bool) {
 // recordContact notes what the other end of carried last advertised.
 func (s *Shipper) recordContact(carried *link.Link) {
 	advertisement := carried.Advertisement()
-	if advertisement == nil {
+	if advertisement == nil || s.isFenced(carried) {
 		return
 	}
 	now, remote := s.readRealmClock(), carried.ID.Realm
@@ -67,7 +67,8 @@ func (s *Shipper) recordContact(carried *link.Link) {
 			origins = append(origins, relayed)
 		}
 	}
-	s.status.mergeContacts(now, origins, []plan.Contact{{Realm: remote, Time: origins[0].Time, Confirmed: advertisement.Confirmed}})
+	links := []plan.Contact{{Realm: remote, Time: origins[0].Time, Confirmed: advertisement.Confirmed}}
+	s.status.mergeContacts(now, plan.ContactLists{Origins: origins, Links: links})
 }
 
 func (s *Shipper) sampleStatus(now time.Time) {

@@ -3,13 +3,17 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -86,4 +90,45 @@ func TestSiteThatReturnsWithAnotherHistoryIsReportedAsAFork(t *testing.T) {
 		link := fleet.FindLinkStatus(status, "hq")
 		return link.Connected && link.Backlog == 1001
 	})
+}
+
+func TestSiteThatRestartsWhileCutOffStillShowsItsBacklog(t *testing.T) {
+	t.Parallel()
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}})
+	site := newRecordingWriter(t, local, "site-01")
+	site.appendEvents(500)
+	local.WaitForStatus("site-01-1", func(status api.Status) bool { return fleet.FindLinkStatus(status, "hq").Backlog == 0 })
+	local.Cut("site-01")
+	site.appendEvents(70)
+	before := waitForLinkState(local, "site-01-1", "hq", false)
+	local.Stop("site-01-1")
+	local.Restart("site-01-1")
+	local.WaitForReady("site-01-1")
+	after := waitForLinkState(local, "site-01-1", "hq", false)
+	require.EqualValues(t, 70, after.Backlog)
+	require.WithinDuration(t, *before.LastContact, *after.LastContact, time.Second)
+}
+
+func TestNodeReplacesMirrorsThatContradictTheWatermarks(t *testing.T) {
+	t.Parallel()
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 2, Nodes: 1, HQNodes: 3}})
+	short, long := newRecordingWriter(t, local, "site-01"), newRecordingWriter(t, local, "site-02")
+	short.appendEvents(700)
+	long.appendEvents(1500)
+	local.WaitForMirror("hq", "site-01")
+	local.WaitForMirror("hq", "site-02")
+	local.Cut("site-01", "site-02")
+
+	// After the exchange, one wrong copy ends before its watermark and the other after it.
+	local.Kill("hq-2")
+	directory := filepath.Join(local.Node("hq-2").DataDirectory, "store", machine.MirrorsDirectory)
+	for _, names := range [][2]string{{"site-01", "temporary"}, {"site-02", "site-01"}, {"temporary", "site-02"}} {
+		require.NoError(t, os.Rename(filepath.Join(directory, names[0]+".0"), filepath.Join(directory, names[1]+".0")))
+	}
+	local.Restart("hq-2")
+	short.requireMirrored("hq")
+	long.requireMirrored("hq")
+	for _, mirror := range local.FetchStatus("hq-2").Mirrors {
+		require.Empty(t, mirror.Fork)
+	}
 }

@@ -19,6 +19,18 @@ const (
 // a contact outlives both its link and the node that carried it.
 type Contacts map[string]Contact
 
+// ContactLists has a node's contacts with origins over any route, and with the realms at the other end of links.
+type ContactLists struct{ Origins, Links []Contact }
+
+// NewContacts returns the table whose List is contacts.
+func NewContacts(contacts []Contact) Contacts {
+	table := make(Contacts, len(contacts))
+	for _, contact := range contacts {
+		table[contact.Realm] = contact
+	}
+	return table
+}
+
 // Merge records contact unless a later one is known. The parameter now is the realm's clock.
 func (c Contacts) Merge(now time.Time, contact Contact) {
 	limit := now.Add(maxClockLead)

@@ -15,8 +15,8 @@ const formatVersion = 1
 // Gossip is one message from a node to its peers.
 type Gossip struct {
 	Report
-	// OriginContacts and LinkContacts are the sender's contact tables. Most messages omit them.
-	OriginContacts, LinkContacts []Contact
+	// Contacts is empty in most messages.
+	Contacts ContactLists
 }
 
 // Encode returns the wire form of g.
@@ -28,8 +28,7 @@ func (g *Gossip) Encode() []byte {
 	buffer = appendList(buffer, g.Excluded, codec.AppendBytes)
 	buffer = appendList(buffer, g.Mirrors, appendMirror)
 	buffer = appendList(buffer, g.Links, appendLink)
-	buffer = appendList(buffer, g.OriginContacts, appendContact)
-	return appendList(buffer, g.LinkContacts, appendContact)
+	return appendContactLists(buffer, &g.Contacts)
 }
 
 // DecodeGossip decodes what Gossip.Encode returned.
@@ -42,7 +41,7 @@ func DecodeGossip(data []byte) (Gossip, error) {
 				Removing: readList(reader, (*codec.Reader).Text), Excluded: readList(reader, (*codec.Reader).Text),
 				Mirrors: readList(reader, readMirror), Links: readList(reader, readLink),
 			},
-			OriginContacts: readList(reader, readContact), LinkContacts: readList(reader, readContact),
+			Contacts: readContactLists(reader),
 		}
 	})
 }
@@ -50,7 +49,7 @@ func DecodeGossip(data []byte) (Gossip, error) {
 // Encode returns the wire form of a.
 func (a *Advertisement) Encode() []byte {
 	buffer := codec.AppendBool([]byte{formatVersion}, a.HasQuorum)
-	buffer = binary.AppendUvarint(buffer, uint64(a.Confirmed))
+	buffer = binary.AppendUvarint(codec.AppendBytes(buffer, a.Incarnation), uint64(a.Confirmed))
 	return appendList(appendList(buffer, a.Offers, appendOffer), a.Contacts, appendContact)
 }
 
@@ -58,7 +57,7 @@ func (a *Advertisement) Encode() []byte {
 func DecodeAdvertisement(data []byte) (Advertisement, error) {
 	return decodeMessage(data, func(reader *codec.Reader) Advertisement {
 		return Advertisement{
-			HasQuorum: reader.Bool(), Confirmed: readPosition(reader),
+			HasQuorum: reader.Bool(), Incarnation: reader.Text(), Confirmed: readPosition(reader),
 			Offers: readList(reader, readOffer), Contacts: readList(reader, readContact),
 		}
 	})
@@ -80,6 +79,22 @@ func DecodeForwardRequest(data []byte) (ForwardRequest, error) {
 		}
 		return request
 	})
+}
+
+// Encode returns the stored form of c.
+func (c *ContactLists) Encode() []byte { return appendContactLists([]byte{formatVersion}, c) }
+
+// DecodeContactLists decodes what ContactLists.Encode returned.
+func DecodeContactLists(data []byte) (ContactLists, error) {
+	return decodeMessage(data, readContactLists)
+}
+
+func appendContactLists(buffer []byte, lists *ContactLists) []byte {
+	return appendList(appendList(buffer, lists.Origins, appendContact), lists.Links, appendContact)
+}
+
+func readContactLists(reader *codec.Reader) ContactLists {
+	return ContactLists{Origins: readList(reader, readContact), Links: readList(reader, readContact)}
 }
 
 func decodeMessage[T any](data []byte, readBody func(*codec.Reader) T) (message T, err error) {

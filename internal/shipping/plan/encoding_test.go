@@ -12,8 +12,8 @@ import (
 var (
 	sampleContacts      = []Contact{{Realm: "site", Time: startTime, End: 8, Confirmed: 9}}
 	sampleOffers        = []Offer{{Origin: "site", End: 7, Distance: 2}}
-	sampleAdvertisement = Advertisement{HasQuorum: true, Confirmed: 3, Offers: sampleOffers, Contacts: sampleContacts}
-	sampleGossip        = Gossip{OriginContacts: sampleContacts, Report: Report{
+	sampleAdvertisement = Advertisement{HasQuorum: true, Incarnation: "i", Confirmed: 3, Offers: sampleOffers, Contacts: sampleContacts}
+	sampleGossip        = Gossip{Contacts: ContactLists{Origins: sampleContacts}, Report: Report{
 		Node: "a", BootEpoch: 1, AppliedIndex: 2, HasQuorum: true, Eligible: true, Congested: true,
 		Removing: []string{"b"}, Excluded: []string{"c"},
 		Mirrors: []MirrorReport{{Origin: "site", Generation: 3, End: 6, Durable: makeMark(1, 5), Verified: 4, Receiving: true}},
@@ -45,6 +45,7 @@ func FuzzDecodeMessages(f *testing.F) {
 	f.Add(sampleAdvertisement.Encode())
 	f.Add(makeRequest("site/x", "hq").Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
+		requireStableEncoding(t, data, DecodeContactLists, (*ContactLists).Encode)
 		requireStableEncoding(t, data, DecodeGossip, (*Gossip).Encode)
 		requireStableEncoding(t, data, DecodeAdvertisement, (*Advertisement).Encode)
 		requireStableEncoding(t, data, DecodeForwardRequest, (*ForwardRequest).Encode)

@@ -3,6 +3,8 @@ package plan
 import (
 	"math"
 	"time"
+
+	"github.com/kolvana/realmlog/api"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 	// A latency is high above latencyFactor times its baseline plus latencySlack.
 	latencyFactor = 1.5
 	latencySlack  = 2 * time.Millisecond
+	// After appendPause without an append, only Raft's own messages need protection.
+	appendPause      = 3 * time.Second
+	idleLatencySlack = 40 * time.Millisecond
 	// maxApplyLag is the count of committed but unapplied Raft entries that signals congestion.
 	maxApplyLag = 64
 	// Time constants with which a baseline follows the latency: without catch-up,
@@ -33,6 +38,8 @@ type LoadSample struct {
 	// CommitIndex has changed, because an idle node does not update them.
 	SyncLatency, CommitLatency time.Duration
 	CommitIndex, AppliedIndex  uint64
+	// End is the end of the realm's own log.
+	End api.Position
 	// PacedBytes is the cumulative count of catch-up bytes on this node.
 	PacedBytes uint64
 	// CatchingUpPeers is View.CountCatchingUpPeers, and PeersCongested is View.ArePeersCongested.
@@ -48,6 +55,7 @@ type Pacer struct {
 	previous   LoadSample
 	previousAt time.Time
 	activeAt   time.Time
+	appendedAt time.Time
 	baselines  [2]float64
 	// rate is for the whole realm, and 0 without a catch-up.
 	rate      float64
@@ -75,6 +83,9 @@ func (p *Pacer) Step(now time.Time, sample LoadSample) {
 	}
 	usedRate := float64(sample.PacedBytes-p.previous.PacedBytes) / elapsed.Seconds()
 	hasLiveWork := sample.CommitIndex != p.previous.CommitIndex
+	if sample.End != p.previous.End {
+		p.appendedAt = now
+	}
 	p.previous, p.previousAt = sample, now
 	if usedRate > 0 {
 		p.activeAt = now
@@ -103,8 +114,12 @@ func (s LoadSample) listLatencies() [2]time.Duration {
 }
 
 func (p *Pacer) exceedsBaselines(sample LoadSample) bool {
+	slack := latencySlack
+	if p.previousAt.Sub(p.appendedAt) > appendPause {
+		slack = idleLatencySlack
+	}
 	for index, latency := range sample.listLatencies() {
-		if latency > time.Duration(latencyFactor*p.baselines[index])+latencySlack {
+		if latency > time.Duration(latencyFactor*p.baselines[index])+slack {
 			return true
 		}
 	}

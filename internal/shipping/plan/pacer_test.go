@@ -15,6 +15,7 @@ func runPacer(baseline time.Duration, latencyAt func(rate float64) time.Duration
 	sample := LoadSample{SyncLatency: baseline, CommitLatency: baseline}
 	for step := range idleSteps + catchUpSteps {
 		sample.CommitIndex++
+		sample.End++
 		sample.AppliedIndex++
 		if step >= idleSteps {
 			sample.PacedBytes += uint64(pacer.Rate() * PacerInterval.Seconds())

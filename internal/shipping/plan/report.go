@@ -64,7 +64,7 @@ type LinkID struct {
 type LinkReport struct {
 	LinkID
 	RemoteNode string
-	// Open is true once the other end has sent its first Advertisement.
+	// Open is true once the other end has sent its first Advertisement, unless its incarnation is fenced.
 	Open bool
 	// Degraded is true if the node at either end is cut off from its realm's majority.
 	Degraded bool
@@ -86,6 +86,8 @@ type Offer struct {
 // Advertisement is what each end of a link tells the other whenever it changes.
 type Advertisement struct {
 	HasQuorum bool
+	// Incarnation is the ID of the current incarnation of the sender's realm.
+	Incarnation string
 	// Confirmed is the sender's watermark for the recipient's log.
 	Confirmed api.Position
 	Offers    []Offer

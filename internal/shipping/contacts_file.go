@@ -1,0 +1,71 @@
+package shipping
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// The contacts file lets a realm that restarts while cut off still show its last
+// contact and its backlog. Nothing but the status depends on it.
+const (
+	contactsFileName      = "contacts"
+	contactsFileVersion   = 1
+	contactsCheckInterval = 2 * time.Second
+	contactsSaveInterval  = 30 * time.Second
+)
+
+// loadContacts ignores a missing or damaged file.
+func (s *Shipper) loadContacts() error {
+	path := filepath.Join(s.config.Directory, contactsFileName)
+	data, err := vfs.ReadFile(s.config.FS, path)
+	if err == nil {
+		data, err = codec.DecodeEnvelope(data, contactsFileVersion)
+	}
+	var saved plan.ContactLists
+	if err == nil {
+		saved, err = plan.DecodeContactLists(data)
+	}
+	if errors.Is(err, codec.ErrNewerFormat) {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	if err == nil {
+		s.status.origins, s.status.links = plan.NewContacts(saved.Origins), plan.NewContacts(saved.Links)
+	}
+	return nil
+}
+
+// saveContacts rewrites the file when a link has gone down and at shutdown, and less often while positions advance.
+func (s *Shipper) saveContacts(ctx context.Context) {
+	var saved []plan.Contact
+	var savedAt time.Time
+	var connected map[string]plan.CarriedLink
+	for isRunning := true; isRunning; {
+		isRunning = notify.Sleep(ctx, contactsCheckInterval) == nil
+		previous, contacts := connected, s.status.listContacts()
+		connected = s.view.Load().MapConnectedLinks()
+		all := slices.Concat(contacts.Origins, contacts.Links)
+		isDue := time.Since(savedAt) >= contactsSaveInterval &&
+			!slices.EqualFunc(all, saved, func(a, b plan.Contact) bool { return a.End == b.End && a.Confirmed == b.Confirmed })
+		for realm := range previous {
+			isDue = isDue || connected[realm].LinkReport == nil
+		}
+		if !isDue && isRunning || len(all) == 0 {
+			continue
+		}
+		saved, savedAt = all, time.Now()
+		data := codec.EncodeEnvelope(contactsFileVersion, contacts.Encode())
+		if err := vfs.WriteFileAtomic(s.config.FS, filepath.Join(s.config.Directory, contactsFileName), data); err != nil {
+			slog.Warn("cannot save the last contacts", "error", err)
+		}
+	}
+}

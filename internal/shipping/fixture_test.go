@@ -1,0 +1,90 @@
+package shipping
+
+import (
+	"context"
+	"crypto/rand"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store"
+	"github.com/kolvana/realmlog/internal/transport"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+// testRealm is a realm of one node in the test's process.
+type testRealm struct {
+	*Shipper
+	t           *testing.T
+	linkAddress string
+}
+
+func waitUntil(t *testing.T, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, 2*time.Minute, 2*time.Millisecond)
+}
+
+// startRealm completes config and founds the realm. The function wrapSocket, if not nil, wraps each dialed socket.
+func startRealm(t *testing.T, config Config, wrapSocket func(net.Conn) net.Conn) *testRealm {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	identity := transport.Identity{Realm: config.Realm, Node: config.Realm + "-1"}
+	links := &transport.Endpoint{Local: identity, AcceptsOtherRealms: true}
+	links.DialSocket = func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := transport.DialTCP(ctx, address)
+		if err == nil && wrapSocket != nil {
+			socket = wrapSocket(socket)
+		}
+		return socket, err
+	}
+	config.Node, config.Peers, config.Links, config.AcceptsLinks = identity.Node, &transport.Endpoint{Local: identity}, links, true
+	config.FS, config.Directory = vfs.NewMemory(), "/data"
+	config.Store, err = store.Open(store.Config{
+		FS: config.FS, Directory: config.Directory, Realm: config.Realm, Node: config.Node, Network: config.Peers,
+		Members: []api.Member{{Name: config.Node, PeerAddress: listener.Addr().String()}},
+	})
+	require.NoError(t, err)
+	shipper, err := New(config)
+	require.NoError(t, err)
+
+	var group errgroup.Group
+	group.Go(func() error { return config.Store.Run(t.Context()) })
+	group.Go(func() error { return shipper.Run(t.Context()) })
+	group.Go(func() error { return links.Serve(t.Context(), listener) })
+	t.Cleanup(func() { require.NoError(t, group.Wait()) })
+	require.NoError(t, config.Store.Init(t.Context()))
+	waitUntil(t, func() bool { return shipper.view.Load().Local.Eligible })
+	return &testRealm{Shipper: shipper, t: t, linkAddress: listener.Addr().String()}
+}
+
+func (r *testRealm) makeUplink(mirrors ...string) Uplink {
+	return Uplink{Realm: r.config.Realm, Addresses: []string{r.linkAddress}, Mirrors: mirrors}
+}
+
+func makeAppend(stream string, eventCount, dataBytes int) []api.StreamAppend {
+	events := make([]api.NewEvent, eventCount)
+	for index := range events {
+		events[index] = api.NewEvent{ID: rand.Text(), Type: "Random", Data: make([]byte, dataBytes), Binary: true}
+		_, _ = rand.Read(events[index].Data)
+	}
+	return []api.StreamAppend{{Stream: stream, ExpectedVersion: api.AnyVersion, Events: events}}
+}
+
+// appendRandom commits one append of incompressible events.
+func (r *testRealm) appendRandom(eventCount, dataBytes int) {
+	done := make(chan error, 1)
+	r.store.Append(makeAppend(r.config.Realm+"/random", eventCount, dataBytes), func(_ []api.AppendResult, err error) { done <- err })
+	require.NoError(r.t, <-done)
+}
+
+// waitForMirror waits until the watermark of origin has the position and chain hash of its end.
+func (r *testRealm) waitForMirror(origin *testRealm) {
+	r.t.Helper()
+	expected, err := origin.store.OwnLog().MarkAt(origin.store.OwnLog().End())
+	require.NoError(r.t, err)
+	waitUntil(r.t, func() bool { return r.readOrigin(origin.config.Realm).Watermark == expected })
+}
