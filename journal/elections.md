@@ -1,0 +1,38 @@
+# Elections
+
+## Problem
+
+A failover must be short, yet a slow disk or a host with hundreds of busy nodes must cause no election. One timeout
+cannot do both.
+
+## Decisions
+
+- **A refused connection is a hint.** When a connection ends, its owner dials again at once. A refusal makes a follower
+  forget that leader. A wrong hint is harmless, because a PreVote needs a majority that has forgotten it too.
+- **The timeout is fixed at 800 ms, and candidates take turns** 32 ms apart in membership order. Raft's random range of
+  one to two timeouts would add to every failover. The first candidate waits 11 ms, since voters that have not yet
+  forgotten the leader would ignore it.
+- **Timeouts run on a clock that advances by about one tick per step at most.** A node that was paused does not blame its
+  leader. A node whose own timer is late also extends the timeout, by four times the excess over 62 ms. The gain of this
+  extension was not measured by itself.
+- **A candidate waits for the voters' reported sync latency** before it tries again. With a fixed retry, votes that take
+  longer than the retry never count. The simulation elects a leader with syncs of 8 s.
+- **Heartbeats have their own connection.** An 8 MiB entry to four peers takes 2.7 s at 100 Mbit/s.
+- **A stalled leader disk delays no commit** (`raft-library.md`), so the transfer can wait for 2 s of evidence and ignore
+  the short stalls of a shared disk.
+- **A leader whose entries do not arrive steps down.** The lack of commits alone would also fire on slow disks, so
+  followers report the last entry that they received, synced or not.
+
+## Result
+
+`realmlog bench failover --rounds 4`, five processes, 750 appends/s, on a host with a load average above 100 on 32
+cores. No run had a failed append or a spurious election.
+
+| Fault of the leader | Write outage |
+| --- | --- |
+| Kill | 0.054–0.110 s |
+| Graceful stop | 0.029–0.055 s |
+| Stalled disk | 0.063–0.117 s |
+| Pause | 0.90–1.12 s, including the client's own detection |
+
+A shorter timeout would improve only the last row, and would risk elections during catch-up.

@@ -1,0 +1,56 @@
+# Old, empty and damaged disks
+
+## Problem
+
+Raft assumes that a disk never goes back. With a restored disk the library panics, or helps to elect a leader that
+overwrites committed entries. `docs/recovery.md` describes the protocol.
+
+## Simpler versions that fail
+
+| Version | Counter-example | Test |
+| --- | --- | --- |
+| Only votes wait for catch-up | C helps elect D, rolls back, and acknowledges the old leader. Both commit. | `TestRolledBackNodeDoesNotAcknowledgeADeposedLeader` |
+| A term fence without epochs | C votes for D, rolls back, and helps A commit. E's late vote elects D. | `TestVoteFromBeforeARollbackIsNotCounted` |
+| A plain majority after the grace period | Stale C with lagging D and E outvotes the intact A. | `TestStaleMajorityDoesNotOutvoteAnIntactNode` |
+
+## Changes to the first design
+
+- **Resetting the leader's progress** was to be a leadership transfer, which is an election whenever a wiped node returns.
+  The leader now removes and adds the follower in its local configuration at each new epoch. With an even count of voters
+  the removal alone would shrink the quorum for an instant and commit too much, so a placeholder voter stands in.
+- **Clamping a heartbeat's commit index** became a mere guard: a message addressed to an earlier epoch is dropped.
+- **Witnessing the durable index** gives false alarms, because a leader may truncate a follower's log. Peers witness a
+  count of WAL writes, which advances only while the node is confirmed. Otherwise its first message would erase the trace.
+- **The grace period starts when a majority becomes reachable**, not at boot. Otherwise a node that waited alone would
+  act on the first two answers after a partition heals, a moment before the intact node's answer.
+- **A node that answers but cannot vote counts as absent** after the grace period: one with a stalled disk, or in a
+  minority. Otherwise it blocks every election that needs all present voters.
+- **A copy is trusted only when no undamaged majority exists.** Witnesses can lag, and catching up is always safe.
+- **Founding is a two-phase commit.** With one phase, a crash leaves a founder and four empty nodes that count as damaged.
+  The coordinator stores its decision before showing it, or a delayed message could commit an abandoned attempt.
+
+## What the simulation found
+
+- An empty node that reached too few peers to join answered probes but no vote requests, and blocked elections forever.
+  One seed in the first 1,000.
+- A follower with a stalled disk accepted appends that it could never apply. It now refuses them.
+- A livelock in forwarding (`group-commit.md`).
+
+## Planted bugs
+
+| Bug | Failing seeds of 100 | Scripted test that fails |
+| --- | --- | --- |
+| Acknowledge before fsync | 15 | power loss on all five |
+| Read without ReadIndex | 92 | paused leader |
+| Vote while known damaged | 1 | two damaged nodes and a lagging one |
+| No term fence | 0 | first counter-example |
+| Count a superseded vote | 0 | second counter-example |
+| Plain majority | 2 | third counter-example |
+| No progress reset | 3 | restart without election |
+| Accept a forwarded batch twice | 91 | overload |
+| Stamp entries with the leader's own clock | 63 | wrong clock |
+| Report an unknown outcome as a refusal | 29 | equally slow disks |
+
+Independent random faults caught neither "vote while known damaged" nor "plain majority" in 100 seeds. They show only
+since two compound faults were added, which commit on a bare majority and then destroy those copies. For the fence and
+the epochs, the scripted tests are the evidence, not the seed count.
