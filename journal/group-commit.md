@@ -32,6 +32,9 @@ Each change removed by itself, CPU per command and node at 750/s, in the same ru
 | Letting a commit notice wait up to 4 ms for the next entry, unless that follower has a request in progress | 226, 261, 275 µs |
 | Suppressing the acknowledgement of a commit notice | 221, 248, 256 µs |
 
+A new commit index causes no write of its own, until the node has been idle for 3 s. Without that one write, a lone
+survivor lacked its last group in stale reads and backups until the next checkpoint.
+
 ## Outcomes after a leader change
 
 The usual answer is "unknown" for everything in flight. Here a batch is bound to one term and numbered, and the leader

@@ -44,7 +44,7 @@ A profile of idle processes was almost all system calls and scheduler wake-ups. 
 | Change | Context switches/s | Share of a core |
 | --- | --- | --- |
 | Heartbeats run the follower's ticks, in place of its timer | 279–287 to 237–255 | 0.81–0.84% to 0.71–0.79% |
-| Half the heartbeat rate after 3 s without a write, half the connection pings | 226–243 to 168–191 | 0.53–0.55% to 0.43–0.48% |
+| Half the heartbeat rate after 3 s without an entry, half the connection pings | 226–243 to 168–191 | 0.53–0.55% to 0.43–0.48% |
 
 The leader's process stayed near 1%; it also runs the scheduler. `BenchmarkIdleSecond` showed about 0.3% per node and
 no gain from the first change, because five nodes in one process share their wake-ups.

@@ -33,6 +33,12 @@ overwrites committed entries. `docs/recovery.md` describes the protocol.
 
 - An empty node that reached too few peers to join answered probes but no vote requests, and blocked elections forever.
   One seed in the first 1,000.
+- A coordinator applied the founding entry before its decision was durable, lost power, and founded the realm again with
+  another ID. Three seeds in 6,000, and the only safety violation found.
+- A learner was promoted as soon as it was confirmed, lost power before that was durable, and returned as a damaged
+  voter. Two seeds in 6,000. Promotion now waits for the write.
+- After a restart, a removed node knew of its removal and stayed out, while the survivor had not committed it and needed
+  that vote. Two seeds in 6,000. A node now commits a change that a peer reports and its own log has.
 - A follower with a stalled disk accepted appends that it could never apply. It now refuses them.
 - A livelock in forwarding (`group-commit.md`).
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus/core"
-	"github.com/kolvana/realmlog/internal/consensus/wire"
 	"github.com/kolvana/realmlog/internal/vfs"
 	"github.com/kolvana/realmlog/test/simulation"
 )
@@ -176,21 +175,4 @@ func TestWrongClockDoesNotWinAgainstASinglePeer(t *testing.T) {
 			wrongClock.ClockOffset = 0
 		}
 	}
-}
-
-func TestRemovalThatLeavesNoHealthyMajorityIsRefused(t *testing.T) {
-	r := newRealmTest(t, *firstSeedFlag)
-	nodes := r.foundRealm(3)
-	removeMember := func(node *simulation.Node) api.Code {
-		return api.CodeOf(r.awaitFuture(nodes[0], func(c *core.Core) *core.Future {
-			return c.ChangeMembership(wire.OperationRemove, api.Member{Name: node.Name})
-		}))
-	}
-	nodes[2].Kill()
-	r.RunFor(time.Second)
-	require.Equal(t, api.CodeFailedPrecondition, removeMember(nodes[1]))
-	require.Empty(t, removeMember(nodes[2]))
-	require.Empty(t, removeMember(nodes[1]))
-	require.Equal(t, api.CodeFailedPrecondition, removeMember(nodes[0]))
-	r.commit(nodes[0])
 }

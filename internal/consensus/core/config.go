@@ -69,7 +69,7 @@ const (
 	// retryInterval is the silence after which a message to the leader is presumed lost.
 	retryInterval = 500 * time.Millisecond
 	probeInterval = time.Second
-	// idleDelay is the time without a write after which a node is idle.
+	// idleDelay is the time without a new entry after which a node is idle.
 	idleDelay = 3 * time.Second
 	// contactTimeout is the age up to which a peer's answer shows that it is reachable.
 	contactTimeout = 3 * probeInterval

@@ -93,7 +93,10 @@ func New(config Config, stored *wire.Record, machineLost bool) *Core {
 	}
 	c.log.append(stored.Entries)
 	c.log.hardState = stored.HardState
-	c.writer = writer{version: stored.Version, durableVersion: stored.Version, durableState: stored.State, durableIndex: c.log.lastIndex()}
+	c.writer = writer{
+		version: stored.Version, durableVersion: stored.Version, durableState: stored.State,
+		durableIndex: c.log.lastIndex(), writtenCommit: stored.HardState.Commit,
+	}
 	c.clock.anchorOffset = c.log.findLastTime()
 	c.startApplier(machineLost)
 	c.restartRecovery()
@@ -144,7 +147,7 @@ func (c *Core) Flush() Output {
 
 // computeTickInterval halves the heartbeat rate of an idle realm, whose CPU time is all wake-ups.
 func (c *Core) computeTickInterval() time.Duration {
-	if c.canServe() && c.writer.inFlight == nil && c.log.hardState.Commit == c.log.lastIndex() && c.now-c.writer.startedAt > idleDelay {
+	if c.canServe() && c.writer.inFlight == nil && c.log.hardState.Commit == c.log.lastIndex() && c.now-c.writer.lastAppend > idleDelay {
 		return 2 * c.config.HeartbeatInterval
 	}
 	return c.config.HeartbeatInterval
@@ -155,6 +158,8 @@ func (c *Core) tick() {
 	c.probePeers()
 	c.advanceRecovery()
 	c.advanceFounding(true)
+	c.commitLearnedMembership()
+	c.persistCommitIfIdle()
 	if c.isLeader() {
 		c.tickLeader()
 	}

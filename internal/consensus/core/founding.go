@@ -149,7 +149,7 @@ func (c *Core) newFounding(message wire.Request) *wire.Founding {
 		Index: foundingCheckpointIndex, Term: foundingTerm, Membership: c.buildConfiguredMembership(),
 		TimeMicros: c.Now().UnixMicro(), Manifest: message.Manifest,
 	}}
-	founding.Checkpoint.Membership.Index = foundingCheckpointIndex
+	founding.Checkpoint.Membership.Index, founding.Checkpoint.Membership.Term = foundingCheckpointIndex, foundingTerm
 	binary.BigEndian.PutUint64(founding.RealmID[:8], c.config.Random.Uint64())
 	binary.BigEndian.PutUint64(founding.RealmID[8:], c.config.Random.Uint64())
 	return founding

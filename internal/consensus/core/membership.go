@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
@@ -21,7 +22,7 @@ func decodeMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChange, wire.Membe
 		return nil, wire.Membership{}, err
 	}
 	members, err := wire.DecodeMembers(change.GetContext())
-	return change, wire.Membership{Index: entry.GetIndex(), Members: members}, err
+	return change, wire.Membership{Index: entry.GetIndex(), Term: entry.GetTerm(), Members: members}, err
 }
 
 // scanCommitted puts committed membership changes into effect, without waiting for the state machine.
@@ -56,6 +57,20 @@ func (c *Core) learnMembership(membership wire.Membership) {
 	c.finishRequests(func(pending *request) (bool, *api.Error) {
 		return isChangeDone(c.state.Membership, pending.Request), nil
 	})
+}
+
+// commitLearnedMembership lets a node without a leader act on a change that its
+// log has and that a peer knows to be committed. Otherwise its election could
+// need the vote of a removed node, which no longer takes part.
+func (c *Core) commitLearnedMembership() {
+	learned := c.state.Membership
+	if c.raft == nil || c.leader != raft.None || learned.Index <= c.log.hardState.Commit || learned.Index > c.log.lastIndex() || c.log.termAt(learned.Index) != learned.Term {
+		return
+	}
+	c.stopRaft()
+	c.log.hardState.Commit = learned.Index
+	c.scanCommitted()
+	c.startRaft()
 }
 
 // ChangeMembership adds member as a learner, or promotes or removes the member
@@ -147,7 +162,8 @@ func (c *Core) planMembershipChange(change wire.Request) (raftpb.ConfChangeType,
 
 func (c *Core) isCaughtUp(name string) (caughtUp bool) {
 	c.visitFollowers(func(follower *peer, progress tracker.Progress) {
-		if follower.name == name {
+		// A disk version of the current epoch shows that the learner would not boot as damaged again.
+		if follower.name == name && follower.witnessed.Epoch == c.state.Epochs.Get(follower.id) {
 			caughtUp = progress.State == tracker.StateReplicate && c.log.countBytes(progress.Match, c.log.lastIndex()) < maxInflightBytes
 		}
 	})

@@ -26,6 +26,8 @@ type writer struct {
 	version, durableVersion wire.DiskVersion
 	durableState            *wire.State
 	durableIndex            uint64
+	writtenCommit           uint64
+	lastAppend              time.Duration
 	lastStateWrite          time.Duration
 	diskFull                bool
 	latency                 movingAverage
@@ -51,6 +53,7 @@ func (c *Core) appendEntries(entries []*raftpb.Entry) {
 		return
 	}
 	c.log.append(entries)
+	c.writer.lastAppend = c.now
 	c.writer.pending.Entries, c.writer.dirty = wire.SpliceEntries(c.writer.pending.Entries, entries), true
 	c.writer.pendingBytes += c.log.countBytes(entries[0].GetIndex()-1, c.log.lastIndex())
 }
@@ -62,6 +65,14 @@ func (c *Core) setHardState(state wire.HardState) {
 	c.writer.dirty = c.writer.dirty || state.Term != previous.Term || state.Vote != previous.Vote
 	if state.Commit != previous.Commit {
 		c.leadership.lastCommit = c.now
+	}
+}
+
+// persistCommitIfIdle writes the commit index once no entry has come to carry it,
+// so that a lone survivor has the last entries for stale reads and backups.
+func (c *Core) persistCommitIfIdle() {
+	if w := &c.writer; w.writtenCommit != c.log.hardState.Commit && c.now-w.lastAppend > idleDelay {
+		w.dirty = true
 	}
 }
 
@@ -102,7 +113,7 @@ func (c *Core) TakeWrite() *wire.Record {
 	if c.recovery.confirmed {
 		w.version = wire.DiskVersion{Epoch: c.recovery.epoch, WriteCount: w.version.WriteCount + 1}
 	}
-	record.Version, record.HardState = w.version, c.log.hardState
+	record.Version, record.HardState, w.writtenCommit = w.version, c.log.hardState, c.log.hardState.Commit
 	// Witnessed versions never cause a write, but accompany one at intervals.
 	if w.stateDirty || c.now-w.lastStateWrite >= probeInterval {
 		c.state.Witnessed = c.collectWitnessed()

@@ -25,8 +25,9 @@ type Member struct {
 
 // Membership is a committed set of members.
 type Membership struct {
-	// Index is the Raft index of the entry that established it; 0 if no membership is known.
+	// Index and Term identify the Raft entry that established it; 0 if no membership is known.
 	Index   uint64   `json:"index"`
+	Term    uint64   `json:"term"`
 	Members []Member `json:"members"`
 }
 

@@ -1,0 +1,66 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus/core"
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/test/simulation"
+)
+
+func (r *realmTest) changeMembership(operation wire.Operation, member *simulation.Node) api.Code {
+	return api.CodeOf(r.awaitFuture(r.realm.FindLeader(), func(c *core.Core) *core.Future {
+		return c.ChangeMembership(operation, api.Member{Name: member.Name})
+	}))
+}
+
+func TestRemovalThatLeavesNoHealthyMajorityIsRefused(t *testing.T) {
+	r := newRealmTest(t, *firstSeedFlag)
+	nodes := r.foundRealm(3)
+	nodes[2].Kill()
+	r.RunFor(time.Second)
+	require.Equal(t, api.CodeFailedPrecondition, r.changeMembership(wire.OperationRemove, nodes[1]))
+	require.Empty(t, r.changeMembership(wire.OperationRemove, nodes[2]))
+	require.Empty(t, r.changeMembership(wire.OperationRemove, nodes[1]))
+	require.Equal(t, api.CodeFailedPrecondition, r.changeMembership(wire.OperationRemove, nodes[0]))
+	r.commit(nodes[0])
+}
+
+func TestPromotedLearnerSurvivesAnImmediatePowerLoss(t *testing.T) {
+	r := newRealmTest(t, *firstSeedFlag)
+	r.foundRealm(1)
+	learner := r.realm.AddNodes(1)[0]
+	learner.Start()
+	require.Empty(t, r.changeMembership(wire.OperationAdd, learner))
+	r.waitUntil(recoveryTimeout, "the learner is confirmed", func() bool { return learner.Status().Confirmed })
+	learner.SyncLatency = time.Hour
+	r.RunFor(time.Second)
+	r.changeMembership(wire.OperationPromote, learner)
+	r.RunFor(time.Second)
+	learner.CutPower()
+	learner.Repair()
+	r.realm.Nodes[0].Kill()
+	r.realm.Nodes[0].Start()
+	r.waitUntilServing(r.realm.Nodes...)
+}
+
+func TestElectionDoesNotNeedARemovedNode(t *testing.T) {
+	r := newRealmTest(t, *firstSeedFlag)
+	nodes := r.foundRealm(4)
+	survivors, removed, commitIndex := nodes[1:3], nodes[3], uint64(nodes[0].Status().CommitIndex)
+	// Only the removed node learns that its removal is committed.
+	r.realm.Intercept = func(_, to *simulation.Node, message wire.Message, _ func()) bool {
+		return to != removed && to != nodes[0] && (message.Control != nil || message.Raft.GetCommit() > commitIndex)
+	}
+	require.Empty(t, r.changeMembership(wire.OperationRemove, removed))
+	cutPower(survivors...)
+	r.RunFor(2 * time.Second)
+	cutPower(nodes...)
+	r.realm.Intercept = nil
+	startNodes(nodes[1:]...)
+	r.waitUntilServing(survivors...)
+}
