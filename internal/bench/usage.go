@@ -65,7 +65,7 @@ func readOwnCPUSeconds() float64 {
 	return usage.CPUSeconds
 }
 
-var metricsClient = &http.Client{Transport: &http.Transport{}, Timeout: usageSampleInterval}
+var metricsClient = &http.Client{Transport: &http.Transport{}}
 
 func scrapeProcessUsage(ctx context.Context, baseURL string) (Usage, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/metrics", nil)
@@ -101,7 +101,11 @@ func (r *realm) listUsageSources() (sources []usageSource) {
 	}
 	if r.local == nil {
 		for _, member := range r.members {
-			sources = append(sources, func(ctx context.Context) (Usage, error) { return scrapeProcessUsage(ctx, formatBaseURL(member)) })
+			sources = append(sources, func(ctx context.Context) (Usage, error) {
+				ctx, cancel := context.WithTimeout(ctx, usageSampleInterval)
+				defer cancel()
+				return scrapeProcessUsage(ctx, formatBaseURL(member))
+			})
 		}
 	}
 	return sources

@@ -9,7 +9,8 @@ import (
 
 // Bounds of what open-loop traffic has in flight. An append that is due beyond them counts as failed.
 const (
-	maxOpenLoopAppends = 50_000
+	// maxOpenLoopAppends exceeds what a node admits, so that overload reaches it.
+	maxOpenLoopAppends = 100_000
 	maxOpenLoopBytes   = 512 << 20
 )
 
