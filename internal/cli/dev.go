@@ -29,6 +29,7 @@ type devFlags struct {
 	options              fleet.Options
 	controlAddress       string
 	mirrors, directLinks []string
+	runsDemo             bool
 }
 
 func newDevCommand() *cobra.Command {
@@ -47,6 +48,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.SpareNodes, "spare-nodes", 0, "further nodes per realm that are configured but not started, for membership changes")
 	flags.IntVar(&options.Workers, "workers", 2, "workers per realm")
 	flags.IntVar(&options.WorkerSlots, "worker-slots", fleet.DefaultWorkerSlots, "concurrent runs per worker")
+	flags.BoolVar(&dev.runsDemo, "demo", false, "add sensor traffic and the greenhouse jobs")
 	flags.StringVar(&options.Directory, "data-dir", "", "directory of the fleet; an existing one resumes (default: a temporary directory, deleted on exit)")
 	flags.BoolVar(&options.ProxyPeers, "proxy-peers", false, "give each node and worker its own proxies, so that it can be isolated")
 	flags.DurationVar(&options.HeartbeatInterval, "heartbeat-interval", 5*time.Second, "interval of run heartbeats")
@@ -101,6 +103,9 @@ func (d *devFlags) resolveOptions(command *cobra.Command) (err error) {
 	adoptSaved("nodes", &options.Nodes, saved.Nodes)
 	adoptSaved("hq-nodes", &options.HQNodes, saved.HQNodes)
 	adoptSaved("workers", &options.Workers, saved.Workers)
+	if d.runsDemo && options.Sites == 0 {
+		return errors.New("--demo needs at least one site, but --sites is 0")
+	}
 	return d.parseTopology()
 }
 
@@ -144,7 +149,7 @@ func (d *devFlags) run(command *cobra.Command) error {
 		return err
 	}
 	defer local.Close(devShutdownGracePeriod)
-	err = serveFleet(command, local, listener, isTemporary)
+	err = d.serveFleet(command, local, listener, isTemporary)
 	if command.Context().Err() != nil {
 		return nil
 	}
@@ -152,7 +157,7 @@ func (d *devFlags) run(command *cobra.Command) error {
 }
 
 // serveFleet starts local and serves its control API until the command's context ends.
-func serveFleet(command *cobra.Command, local *fleet.Fleet, listener net.Listener, isTemporary bool) error {
+func (d *devFlags) serveFleet(command *cobra.Command, local *fleet.Fleet, listener net.Listener, isTemporary bool) error {
 	ctx, cancel := context.WithCancelCause(command.Context())
 	defer cancel(nil)
 	server := &http.Server{Handler: fleet.NewControlHandler(local), ReadHeaderTimeout: 10 * time.Second}
@@ -175,7 +180,13 @@ func serveFleet(command *cobra.Command, local *fleet.Fleet, listener net.Listene
 			fmt.Fprintln(output, "Its data is then deleted; pass --data-dir to keep it.")
 		}
 		writeFleetSummary(output, local, listener.Addr().String())
+		if d.runsDemo {
+			writeDemoSummary(output, local)
+		}
 	})
+	if err == nil && d.runsDemo {
+		err = runDemo(ctx, command, local)
+	}
 	if err == nil {
 		<-ctx.Done()
 	}

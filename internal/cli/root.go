@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 		newPartitionCommand(),
 		newTaintCommand(),
 		newBackfillCommand(),
+		newGreenhouseCommand(),
 		newVersionCommand(),
 	)
 	return root
