@@ -54,3 +54,6 @@ has more distinct commit times than any of these.
 - An overloaded open loop reported 2.8 million failures that looked like refusals, but also counted appends that the
   generator never sent. Those are now counted separately.
 - A dispatcher that lagged put warmup appends into the measured phase. The phase now follows the scheduled time.
+- It also omitted appends that were due but not dispatched at the end: 310,000 of 900,000 at 300,000/s. They are now
+  sent, and the dispatcher's lag is reported.
+- The bound of 50,000 appends in flight was below a node's admission limit, so overload could never cause a refusal.

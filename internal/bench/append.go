@@ -44,6 +44,8 @@ type AppendResult struct {
 	Latency          load.Latency `json:"latency"`
 	// UnsentCount is the appends, warmup included, that failed in the load generator instead of being refused.
 	UnsentCount int64 `json:"unsent_count"`
+	// MaxDispatchLag is how far the load generator itself fell behind Rate.
+	MaxDispatchLag float64 `json:"max_dispatch_lag_ms"`
 	// Delivery is the time from commit to a subscriber.
 	Delivery load.Latency `json:"delivery,omitzero"`
 	// Elections is the rise of the Raft term.
@@ -112,6 +114,7 @@ func runAppendLoad(target loadedRealm, options AppendOptions) AppendResult {
 	elapsed := time.Since(start)
 
 	result := AppendResult{Options: options, Server: stopMeter(), Latency: measured.Summarize(), UnsentCount: traffic.UnsentCount()}
+	result.MaxDispatchLag = divide(traffic.MaxDispatchLag(), time.Millisecond)
 	acknowledgedCount := result.Latency.Count - result.Latency.FailedCount
 	result.AppendsPerSecond = divide(acknowledgedCount, elapsed.Seconds())
 	result.ClientCPUSecondsPerMillion = divide(1e6*(readOwnCPUSeconds()-clientCPUSeconds), acknowledgedCount)

@@ -19,12 +19,13 @@ type Traffic struct {
 	// Completions receives every append when it ends, for a time series.
 	Completions Recorder
 
-	writer      *Writer
-	abort       context.CancelCauseFunc
-	isStopped   atomic.Bool
-	senders     sync.WaitGroup
-	phase       atomic.Pointer[phase]
-	unsentCount atomic.Int64
+	writer         *Writer
+	abort          context.CancelCauseFunc
+	stoppedAt      atomic.Pointer[time.Time]
+	maxDispatchLag atomic.Int64
+	senders        sync.WaitGroup
+	phase          atomic.Pointer[phase]
+	unsentCount    atomic.Int64
 
 	gapMutex       sync.Mutex
 	acknowledgedAt time.Time
@@ -69,7 +70,7 @@ func (w *Writer) StartClosedLoop(ctx context.Context, abort context.CancelCauseF
 			// A context per sender keeps their selects from contending for one channel's lock.
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
-			for !traffic.isStopped.Load() && ctx.Err() == nil {
+			for traffic.stoppedAt.Load() == nil && ctx.Err() == nil {
 				traffic.sendAppend(ctx, session, traffic.scheduleAppend(time.Now()))
 			}
 		})
@@ -102,8 +103,10 @@ func (t *Traffic) dispatchAppends(ctx context.Context, interval time.Duration) e
 	idleSenders := make(chan scheduledAppend)
 	defer close(idleSenders)
 	spareSenderCount := min(maxOpenLoopAppends, maxOpenLoopBytes/t.writer.workload.estimatePayloadBytes())
-	for !t.isStopped.Load() && ctx.Err() == nil {
-		for now := time.Now(); !dueAt.After(now); dueAt = dueAt.Add(interval) {
+	for ctx.Err() == nil {
+		now := time.Now()
+		t.maxDispatchLag.Store(max(t.maxDispatchLag.Load(), int64(now.Sub(dueAt))))
+		for ; !dueAt.After(now) && !t.isStoppedBefore(dueAt); dueAt = dueAt.Add(interval) {
 			next := t.scheduleAppend(dueAt)
 			select {
 			case idleSenders <- next:
@@ -119,11 +122,19 @@ func (t *Traffic) dispatchAppends(ctx context.Context, interval time.Duration) e
 			spareSenderCount--
 			t.startSender(ctx, next, idleSenders)
 		}
+		if t.isStoppedBefore(dueAt) {
+			break
+		}
 		if err := ticker.waitForTick(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (t *Traffic) isStoppedBefore(dueAt time.Time) bool {
+	stoppedAt := t.stoppedAt.Load()
+	return stoppedAt != nil && stoppedAt.Before(dueAt)
 }
 
 func (t *Traffic) startSender(ctx context.Context, first scheduledAppend, later <-chan scheduledAppend) {
@@ -179,8 +190,11 @@ func (t *Traffic) StartPhase() *Recorder {
 // UnsentCount returns how many appends of all phases failed because too many were in flight.
 func (t *Traffic) UnsentCount() int64 { return t.unsentCount.Load() }
 
-// Stop starts no further append and waits for the outcomes of those in flight.
+// MaxDispatchLag returns how far the open loop has been behind its schedule. Latencies include this lag.
+func (t *Traffic) MaxDispatchLag() time.Duration { return time.Duration(t.maxDispatchLag.Load()) }
+
+// Stop ends the schedule and waits for the outcomes of all appends that were due.
 func (t *Traffic) Stop() {
-	t.isStopped.Store(true)
+	t.stoppedAt.CompareAndSwap(nil, new(time.Now()))
 	t.senders.Wait()
 }
