@@ -13,3 +13,10 @@ test:
 lint:
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
+
+# Runs the fault suite with new seeds. `go doc ./test/fault` describes SOAK_FLAGS.
+SOAK_FLAGS ?= -count 5 -duration 2m
+.PHONY: soak soak-fault
+soak: soak-fault
+soak-fault:
+	go test ./test/fault -run TestSoak -v -timeout 0 -failfast $(SOAK_FLAGS)

@@ -1,17 +1,18 @@
 package fleet
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 )
 
-// ListPeerLinks returns the links on which the named node dials its peers or is dialed by them.
-func (r *Realm) ListPeerLinks(nodeName string) (links []*linkproxy.Link) {
+// SetPeerLinks applies settings to the links on which the named node dials its peers or is dialed by them.
+func (r *Realm) SetPeerLinks(nodeName string, settings linkproxy.Settings) (err error) {
 	for pair, link := range r.peerLinks {
 		if slices.Contains(pair[:], nodeName) {
-			links = append(links, link)
+			err = errors.Join(err, link.SetSettings(settings))
 		}
 	}
-	return links
+	return err
 }

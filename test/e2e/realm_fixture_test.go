@@ -12,7 +12,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -119,14 +118,6 @@ func (f realmFixture) waitForSuccessor(former *fleet.Node) (successor *fleet.Nod
 		return err
 	})
 	return successor
-}
-
-// setPeerLinks applies settings to the links between the named node and all its peers.
-func (f realmFixture) setPeerLinks(nodeName string, settings linkproxy.Settings) {
-	f.t.Helper()
-	for _, link := range f.Realm(fleet.HQ).ListPeerLinks(nodeName) {
-		require.NoError(f.t, link.SetSettings(settings))
-	}
 }
 
 func (f realmFixture) countSnapshotInstalls(nodeName string) int {

@@ -57,7 +57,7 @@ func TestSubscriptionThatRacesTheCreationOfItsStreamReceivesVersionZero(t *testi
 func TestSubscriptionResumesOnALaggingNodeWithoutAGapOrRepeat(t *testing.T) {
 	realm := startRealm(t, harness.Options{})
 	lagging := realm.ListFollowers(fleet.HQ)[0].Name
-	realm.setPeerLinks(lagging, linkproxy.Settings{RTTMilliseconds: 500})
+	require.NoError(t, realm.Realm(fleet.HQ).SetPeerLinks(lagging, linkproxy.Settings{RTTMilliseconds: 500}))
 	for index, driver := range slices.Repeat(realm.listDrivers(lagging), 2) {
 		stream := fmt.Sprintf("hq/orders-%d", index)
 		seen := realm.requireAppend(newAppendOfIDs(stream, api.NoStream, "a", "b"))

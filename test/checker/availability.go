@@ -1,0 +1,73 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+type interval struct{ start, end time.Duration }
+
+// checkAvailability checks the periods of the load that have neither an acknowledgement nor a lost majority.
+func (c *originCheck) checkAvailability() {
+	if len(c.acknowledgementTimes) == 0 {
+		c.addViolation(PromiseAvailability, "%s acknowledged no append", c.origin)
+	}
+	covered := []interval{{c.manifest.LoadEnd, c.manifest.LoadEnd}}
+	for _, returnTime := range c.acknowledgementTimes {
+		covered = append(covered, interval{returnTime, returnTime})
+	}
+	for _, fault := range c.manifest.Faults {
+		if fault.RealmWithoutMajority == c.origin {
+			covered = append(covered, interval{fault.Start, fault.End})
+		}
+	}
+	slices.SortFunc(covered, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
+	var coveredUntil, longestGap time.Duration
+	for _, next := range covered {
+		gap := min(next.start, c.manifest.LoadEnd) - coveredUntil
+		if gap > c.limits.MaxUnavailability {
+			c.addViolation(PromiseAvailability, "%s had a majority but acknowledged no append for %v from %v", c.origin, gap, c.manifest.Start.Add(coveredUntil))
+		}
+		coveredUntil, longestGap = max(coveredUntil, next.end), max(longestGap, gap)
+	}
+	c.addUnavailability(longestGap)
+}
+
+// topology has the links between realms and the periods in which they were blocked.
+type topology struct {
+	linksByRealm   map[string][]Link
+	blockedPeriods map[Link][]interval
+}
+
+func newTopology(manifest Manifest) topology {
+	t := topology{linksByRealm: map[string][]Link{}, blockedPeriods: map[Link][]interval{}}
+	for _, link := range manifest.Links {
+		for _, realm := range link {
+			t.linksByRealm[realm] = append(t.linksByRealm[realm], link)
+		}
+	}
+	for _, fault := range manifest.Faults {
+		t.blockedPeriods[fault.BlockedLink] = append(t.blockedPeriods[fault.BlockedLink], interval{fault.Start, fault.End})
+	}
+	return t
+}
+
+// hasRoute is false if every path from source to target has a link that was blocked from start to end.
+func (t topology) hasRoute(source, target string, start, end time.Duration) bool {
+	if len(t.linksByRealm) == 0 {
+		return true
+	}
+	coversCall := func(period interval) bool { return period.start <= start && end <= period.end }
+	isReached := map[string]bool{source: true}
+	for queue := []string{source}; len(queue) > 0 && !isReached[target]; queue = queue[1:] {
+		for _, link := range t.linksByRealm[queue[0]] {
+			for _, realm := range link {
+				if !isReached[realm] && !slices.ContainsFunc(t.blockedPeriods[link], coversCall) {
+					isReached[realm], queue = true, append(queue, realm)
+				}
+			}
+		}
+	}
+	return isReached[target]
+}

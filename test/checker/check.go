@@ -1,0 +1,175 @@
+package checker
+
+import (
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// Limits are the tolerances of the checks that involve time.
+type Limits struct {
+	// MaxUnavailability bounds the time without an acknowledgement while a realm has a majority.
+	MaxUnavailability time.Duration
+	// MaxClockError bounds the distance of a commit time from its operation, on the recorder's clock.
+	MaxClockError time.Duration
+}
+
+// DefaultLimits allow for a loaded host.
+var DefaultLimits = Limits{MaxUnavailability: time.Minute, MaxClockError: 10 * time.Second}
+
+// historyCheck has what the checks of all realms share.
+type historyCheck struct {
+	*Report
+	directory string
+	manifest  Manifest
+	limits    Limits
+	topology  topology
+	logs      map[string]*realmLog
+}
+
+// Check checks the history in directory. An error means that it is unreadable.
+func Check(directory string, limits Limits) (*Report, error) {
+	manifest, err := readManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	c := &historyCheck{
+		Report:    &Report{Violations: map[Promise][]string{}, Counts: map[string]int{"faults": len(manifest.Faults)}},
+		directory: directory, manifest: manifest, limits: limits, topology: newTopology(manifest), logs: map[string]*realmLog{},
+	}
+	for _, realm := range manifest.Realms {
+		c.logs[realm.Name] = &realmLog{}
+	}
+	for _, checkRealm := range []func(Realm) error{c.checkOrigin, c.checkMergedOrder} {
+		var checks errgroup.Group
+		checks.SetLimit(runtime.GOMAXPROCS(0))
+		for _, realm := range manifest.Realms {
+			checks.Go(func() error { return checkRealm(realm) })
+		}
+		if err := checks.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	c.AcknowledgedEventsPerSecond = float64(c.Counts[countAcknowledgedEvents]) / manifest.LoadEnd.Seconds()
+	return c.Report, nil
+}
+
+// originCheck checks one realm's log and the operations on it.
+type originCheck struct {
+	*historyCheck
+	origin string
+	log    indexedLog
+	// frontiers has, by reading realm, the positions that answers have shown.
+	frontiers map[string]frontier
+	// openGroups has the operations of the groups that are still incomplete.
+	openGroups           map[string][]*Operation
+	acknowledgementTimes []time.Duration
+}
+
+func (h *historyCheck) checkOrigin(realm Realm) error {
+	c := &originCheck{
+		historyCheck: h, origin: realm.Name, log: newIndexedLog(h.logs[realm.Name]),
+		frontiers: map[string]frontier{}, openGroups: map[string][]*Operation{},
+	}
+	runs := newRunCheck(h.Report, realm.Name)
+	err := readSection(h.directory, realm.Name, SectionLog, func(event *LogEvent) {
+		c.addLogEvent(event)
+		runs.checkEvent(event)
+	})
+	if err != nil {
+		return err
+	}
+	c.checkWholeLog()
+	runs.checkAllEnded(c.scopePrefix())
+	if err := readSection(h.directory, realm.Name, SectionOperations, c.checkOperation); err != nil {
+		return err
+	}
+	for group := range c.openGroups {
+		c.checkGroup(group)
+	}
+	c.checkAvailability()
+	return nil
+}
+
+func (c *originCheck) scopePrefix() string { return c.origin + "/" + c.manifest.Scope + "/" }
+
+func (c *originCheck) checkOperation(operation *Operation) {
+	c.checkOutcome(operation, operation.Realm != c.origin)
+	switch {
+	case operation.WantID != "":
+		c.checkWant(operation)
+	case operation.Error != nil:
+	case operation.Append != nil:
+		c.checkAcknowledgement(operation)
+	case operation.Read != nil:
+		c.checkRead(operation)
+	case operation.Replay != nil:
+		c.checkReplay(operation)
+	}
+	if group := operation.Group; group != "" {
+		if c.openGroups[group] = append(c.openGroups[group], operation); len(c.openGroups[group]) == GroupOperationCount {
+			c.checkGroup(group)
+		}
+	}
+}
+
+var (
+	// faultCodes are the errors that a fault may cause for a valid request.
+	faultCodes = []api.Code{api.CodeUnavailable, api.CodeOverloaded, api.CodeOwnerUnreachable, api.CodeDiskFull, api.CodeOutcomeUnknown}
+	// conflictCodes are the refusals that depend on stored events.
+	conflictCodes = []api.Code{api.CodeWrongExpectedVersion, api.CodeEventIDConflict, api.CodeStreamSealed}
+)
+
+// checkOutcome counts operation and checks its error code.
+func (h *historyCheck) checkOutcome(operation *Operation, isRemote bool) {
+	kind, outcome := operation.describeKind(), api.Code("ok")
+	if isRemote {
+		kind = "remote_" + kind
+	}
+	if operation.Error != nil {
+		outcome = operation.Error.Code
+		if !slices.Contains(faultCodes, outcome) && !operation.isConflict() {
+			h.rejectOperation(PromiseErrorCodes, operation, "a valid request got the error %s", outcome)
+		}
+	} else if operation.Append != nil && operation.Append.isDuplicate() {
+		outcome = "duplicate"
+	}
+	h.addCount(kind+"/"+string(outcome), 1)
+}
+
+func (o *Operation) describeKind() string {
+	switch {
+	case o.Append != nil:
+		return "append"
+	case o.Read != nil:
+		return "read"
+	case o.Replay == nil:
+		return "want"
+	case o.Replay.Subscription:
+		return "subscription"
+	case o.Replay.Origin == "":
+		return "merged_replay"
+	}
+	return "replay"
+}
+
+func (o *Operation) isConflict() bool {
+	return o.Append != nil && o.Error != nil && slices.Contains(conflictCodes, o.Error.Code)
+}
+
+func (o *Operation) isRefused() bool { return o.Error != nil && o.Error.Code != api.CodeOutcomeUnknown }
+
+func (a *Append) isDuplicate() bool {
+	return slices.ContainsFunc(a.Results, func(result api.AppendResult) bool { return result.Duplicate })
+}
+
+func (a *Append) countEvents() (eventCount int) {
+	for _, part := range a.Streams {
+		eventCount += len(part.Events)
+	}
+	return eventCount
+}

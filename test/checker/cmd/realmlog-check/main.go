@@ -1,0 +1,86 @@
+// Command realmlog-check sends a recorded load to running realms while something
+// else injects faults, and checks the history against docs/guarantees.md.
+//
+//	realmlog-check -endpoints node0:7401,node1:7401,node2:7401 -duration 5m -history DIRECTORY
+//	realmlog-check -history DIRECTORY    # checks a recorded history again
+//
+// The events that it appends are permanent, so use it on test realms only. It
+// prints the report as JSON, and exits with status 1 after a violation or an error.
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/test/checker"
+	"github.com/kolvana/realmlog/test/checker/traffic"
+)
+
+type options struct {
+	traffic.Config
+	endpoints               string
+	duration, settleTimeout time.Duration
+	limits                  checker.Limits
+}
+
+func main() {
+	o := options{Config: traffic.Config{Workload: traffic.DefaultWorkload}, limits: checker.DefaultLimits}
+	o.RegisterFlags(flag.CommandLine)
+	flag.StringVar(&o.endpoints, "endpoints", "", "comma-separated HTTP HOST:PORT of every node of one or more realms, without TLS; empty checks -history only")
+	flag.StringVar(&o.Directory, "history", "", "directory of the history (required)")
+	flag.DurationVar(&o.duration, "duration", time.Minute, "duration of the load; SIGINT or SIGTERM ends it early")
+	flag.DurationVar(&o.settleTimeout, "settle-timeout", 5*time.Minute, "time for all nodes to be ready and current, before and after the load")
+	flag.DurationVar(&o.limits.MaxUnavailability, "max-unavailability", o.limits.MaxUnavailability, "longest time without an acknowledgement; include the longest loss of a majority")
+	flag.DurationVar(&o.limits.MaxClockError, "max-clock-error", o.limits.MaxClockError, "largest distance of a commit time from this machine's clock")
+	flag.Parse()
+	if err := runCheck(o); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runCheck(o options) (err error) {
+	var report *checker.Report
+	switch {
+	case flag.NArg() > 0:
+		return fmt.Errorf("unexpected argument %q; see -help", flag.Arg(0))
+	case o.Directory == "":
+		return errors.New("-history is required; see -help")
+	case o.endpoints == "":
+		report, err = checker.Check(o.Directory, o.limits)
+	default:
+		report, err = recordAndCheck(o)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(os.Stdout).Encode(report), report.Err())
+}
+
+func recordAndCheck(o options) (*checker.Report, error) {
+	o.HTTPAddresses, o.Seed = strings.Split(o.endpoints, ","), cmp.Or(o.Seed, rand.Uint64())
+	starting, cancel := context.WithTimeout(context.Background(), o.settleTimeout)
+	defer cancel()
+	session, err := traffic.Start(starting, o.Config)
+	if err != nil {
+		return nil, err
+	}
+	loading, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	slog.Info("the load has started", "seed", o.Seed, "duration", o.duration)
+	_ = notify.Sleep(loading, o.duration)
+	restoreSignals()
+	slog.Info("the load has ended; waiting until all nodes are ready and current", "timeout", o.settleTimeout)
+	return session.Finish(context.Background(), o.settleTimeout, o.limits)
+}

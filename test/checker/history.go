@@ -1,0 +1,163 @@
+// Package checker checks a recorded history of requests and answers against the
+// promises in docs/guarantees.md. Of the product it imports only package api.
+//
+// A history is a directory with a Manifest and, for each realm, one file per
+// Section. The reference for every answer is the log that the owning realm has
+// after the faults have ended. Each appended event names its Operation in its
+// metadata, so that log also says which attempts took effect.
+//
+// Operations are streamed from disk. Memory is about 100 bytes per event of the
+// realms being checked, and 9 bytes per event of the others.
+package checker
+
+import (
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// Manifest describes a run. Every time.Duration in a history that denotes an
+// instant counts from Start on the recorder's monotonic clock.
+type Manifest struct {
+	// Scope is the path element after the realm in the run's streams and partitions.
+	Scope   string        `json:"scope"`
+	Start   time.Time     `json:"start"`
+	LoadEnd time.Duration `json:"load_end"`
+	Realms  []Realm       `json:"realms"`
+	// Links is empty if the topology is unknown.
+	Links  []Link  `json:"links"`
+	Faults []Fault `json:"faults"`
+}
+
+// Realm names the nodes of a realm and the origins that it must mirror.
+type Realm struct {
+	Name    string   `json:"name"`
+	Nodes   []string `json:"nodes"`
+	Mirrors []string `json:"mirrors"`
+}
+
+// Link has the realm that dials and the realm that accepts.
+type Link [2]string
+
+// Fault is an injected fault.
+type Fault struct {
+	Description string        `json:"description"`
+	Start       time.Duration `json:"start"`
+	End         time.Duration `json:"end"`
+	// RealmWithoutMajority may have lacked a reachable majority, between Start and End only.
+	RealmWithoutMajority string `json:"realm_without_majority,omitzero"`
+	// BlockedLink delivered nothing for the whole time from Start to End.
+	BlockedLink Link `json:"blocked_link,omitzero"`
+}
+
+// A group is the unit of the linearizability check: the streams REALM/SCOPE/GROUP/INDEX.
+// No append spans two groups.
+const (
+	GroupStreamCount = 3
+	// GroupOperationCount is the count of operations after which a group is not used again.
+	GroupOperationCount = 100
+)
+
+// Operation is one call and its answer. Exactly one of Append, Read, Replay and WantID is set.
+type Operation struct {
+	ID uint64 `json:"id"`
+	// Realm received the call from Client.
+	Realm  string        `json:"realm"`
+	Client string        `json:"client"`
+	Call   time.Duration `json:"call"`
+	Return time.Duration `json:"return"`
+	// Group is REALM/SCOPE/GROUP for an Append or a Read.
+	Group  string  `json:"group,omitzero"`
+	Append *Append `json:"append,omitzero"`
+	Read   *Read   `json:"read,omitzero"`
+	Replay *Replay `json:"replay,omitzero"`
+	// WantID is the want that the call creates.
+	WantID string     `json:"want_id,omitzero"`
+	Error  *api.Error `json:"error,omitzero"`
+}
+
+// Append is an atomic append.
+type Append struct {
+	Streams []StreamAppend `json:"streams"`
+	// HasRetries is true if the client may have sent the request more than once.
+	HasRetries bool               `json:"has_retries,omitzero"`
+	Results    []api.AppendResult `json:"results,omitzero"`
+}
+
+// StreamAppend is an api.StreamAppend without payloads.
+type StreamAppend struct {
+	Stream          string      `json:"stream"`
+	ExpectedVersion api.Version `json:"expected_version"`
+	Events          []Content   `json:"events,omitzero"`
+}
+
+// Content has what the store compares to recognize a retry.
+type Content struct {
+	ID string `json:"id"`
+	// Hash covers the type and the data.
+	Hash uint32 `json:"hash"`
+	Seal bool   `json:"seal,omitzero"`
+}
+
+// Read is one page of a stream. The answer not_found is recorded as LastVersion api.NoStream.
+type Read struct {
+	Stream   string      `json:"stream"`
+	From     api.Version `json:"from"`
+	Backward bool        `json:"backward,omitzero"`
+	Limit    int         `json:"limit"`
+	Stale    bool        `json:"stale,omitzero"`
+
+	LastVersion api.Version `json:"last_version"`
+	Sealed      bool        `json:"sealed,omitzero"`
+	Spans       []Span      `json:"spans,omitzero"`
+}
+
+// Replay is one page of a replay, or consecutive events of a subscription.
+type Replay struct {
+	// Origin is empty for the merged order, which is recorded without filters.
+	Origin       string     `json:"origin,omitzero"`
+	After        api.Cursor `json:"after"`
+	StreamPrefix string     `json:"stream_prefix,omitzero"`
+	Types        []string   `json:"types,omitzero"`
+	Stale        bool       `json:"stale,omitzero"`
+	Subscription bool       `json:"subscription,omitzero"`
+	// FinalNode is set in the whole merged replay that each node gives after the load.
+	FinalNode string `json:"final_node,omitzero"`
+
+	Cursor api.Cursor `json:"cursor"`
+	End    bool       `json:"end,omitzero"`
+	Spans  []Span     `json:"spans,omitzero"`
+}
+
+// Span summarizes returned events that have one origin, consecutive positions and consecutive cursors.
+type Span struct {
+	Origin   string       `json:"origin"`
+	Position api.Position `json:"position"`
+	Cursor   api.Cursor   `json:"cursor,omitzero"`
+	Count    uint64       `json:"count"`
+	// Checksum is the sum of the events' fingerprints.
+	Checksum uint64 `json:"checksum"`
+}
+
+// LogEvent is an event in the final log of a realm.
+type LogEvent struct {
+	Content
+	Stream     string       `json:"stream"`
+	Version    api.Version  `json:"version"`
+	Position   api.Position `json:"position"`
+	Type       string       `json:"type"`
+	Time       time.Time    `json:"time"`
+	EndsAppend bool         `json:"ends_append,omitzero"`
+	// Fingerprint covers every field that both APIs return, except the cursor.
+	Fingerprint uint64 `json:"fingerprint"`
+	// OperationID is the operation that wrote the event; 0 for other writers.
+	OperationID uint64 `json:"operation_id,omitzero"`
+	// Run is the data of a RunScheduled event.
+	Run ScheduledRun `json:"run,omitzero"`
+}
+
+// ScheduledRun has the public fields of a RunScheduled event.
+type ScheduledRun struct {
+	Partition string   `json:"partition"`
+	WantIDs   []string `json:"want_ids"`
+}

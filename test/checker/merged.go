@@ -1,0 +1,123 @@
+package checker
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// mergedCheck checks the merged order of one realm and the operations that read it.
+type mergedCheck struct {
+	*historyCheck
+	realm Realm
+	// order is the final merged order, up to its first violation. It ends at the cursor end.
+	order []Span
+	end   api.Cursor
+	// originEnds has the last position of each origin in order.
+	originEnds map[string]api.Position
+	// deliveryCursor is where order has every position that an answer has shown in any realm.
+	deliveryCursor api.Cursor
+	frontier       frontier
+	// finalCursors has, by node, how far its final replay has come without a gap.
+	finalCursors map[string]api.Cursor
+}
+
+func (h *historyCheck) checkMergedOrder(realm Realm) error {
+	c := &mergedCheck{historyCheck: h, realm: realm, originEnds: map[string]api.Position{}, finalCursors: map[string]api.Cursor{}}
+	if err := readSection(h.directory, realm.Name, SectionOrder, c.addSpan); err != nil {
+		return err
+	}
+	err := readSection(h.directory, realm.Name, SectionMerged, func(operation *Operation) {
+		if c.checkOutcome(operation, false); operation.Error == nil {
+			c.checkReplay(operation)
+		}
+	})
+	c.checkDelivery()
+	return err
+}
+
+func (c *mergedCheck) addSpan(span *Span) {
+	log := c.logs[span.Origin]
+	if span.Cursor != c.end+1 || span.Position != c.originEnds[span.Origin]+1 || log != nil && span.lastPosition() > log.end() {
+		c.addViolation(PromiseMergedOrder, "in %s, span %+v does not continue the origin's log from position %d at cursor %d",
+			c.realm.Name, *span, c.originEnds[span.Origin], c.end)
+		return
+	}
+	if c.end > 0 && c.order[len(c.order)-1].Origin != span.Origin && !c.endsAppend(c.end) {
+		c.addViolation(PromiseAtomicity, "the merged order of %s splits an append after cursor %d", c.realm.Name, c.end)
+	}
+	if log != nil && span.Position <= log.observedEnd {
+		c.deliveryCursor = span.Cursor + api.Cursor(min(log.observedEnd, span.lastPosition())-span.Position)
+	}
+	c.order, c.end, c.originEnds[span.Origin] = append(c.order, *span), span.lastCursor(), span.lastPosition()
+}
+
+// listSpans returns the events in the cursor range (after, last].
+func (c *mergedCheck) listSpans(after, last api.Cursor) (spans []Span) {
+	index := sort.Search(len(c.order), func(index int) bool { return c.order[index].lastCursor() > after })
+	for cursor := after + 1; cursor <= last; index++ {
+		span := &c.order[index]
+		for log := c.logs[span.Origin]; cursor <= min(last, span.lastCursor()); cursor++ {
+			position, fingerprint := span.Position+api.Position(cursor-span.Cursor), uint64(0)
+			if log != nil {
+				fingerprint = log.fingerprints[position-1]
+			}
+			spans = appendToSpans(spans, span.Origin, position, cursor, fingerprint)
+		}
+	}
+	return spans
+}
+
+// endsAppend is true also for an origin whose log is not in the history.
+func (c *mergedCheck) endsAppend(cursor api.Cursor) bool {
+	span := c.listSpans(cursor-1, cursor)[0]
+	return c.logs[span.Origin] == nil || c.logs[span.Origin].endsAppend[span.Position-1]
+}
+
+// matchesSpan ignores the checksum of an origin whose log is not in the history.
+func (c *mergedCheck) matchesSpan(actual, expected Span) bool {
+	if c.logs[actual.Origin] == nil {
+		actual.Checksum = expected.Checksum
+	}
+	return actual == expected
+}
+
+func (c *mergedCheck) checkReplay(operation *Operation) {
+	replay, promise := operation.Replay, PromiseMergedOrder
+	if replay.Subscription {
+		promise = PromiseSubscription
+	}
+	if replay.Cursor < replay.After || replay.Cursor > c.end {
+		c.rejectOperation(promise, operation, "the cursor is not between %d and the end of the merged order, %d", replay.After, c.end)
+		return
+	}
+	if expected := c.listSpans(replay.After, replay.Cursor); !slices.EqualFunc(replay.Spans, expected, c.matchesSpan) {
+		c.rejectOperation(promise, operation, "expected spans %+v", expected)
+	}
+	if observed := api.Cursor(c.frontier.findValueBefore(operation.Call)); replay.End && !replay.Stale && replay.Cursor < observed {
+		c.rejectOperation(PromiseMonotonicReads, operation, "the replay ends although cursor %d was visible before the call", observed)
+	}
+	if replay.End && replay.Cursor > replay.After && !c.endsAppend(replay.Cursor) {
+		c.rejectOperation(PromiseAtomicity, operation, "the replay ends within an append")
+	}
+	c.frontier = c.frontier.raiseTo(uint64(replay.Cursor), operation.Return)
+	if replay.FinalNode != "" && replay.After == c.finalCursors[replay.FinalNode] {
+		c.finalCursors[replay.FinalNode] = replay.Cursor
+	}
+}
+
+// checkDelivery checks that every node finally replays all observed events of its realm and of its mirrors.
+func (c *mergedCheck) checkDelivery() {
+	for _, origin := range append([]string{c.realm.Name}, c.realm.Mirrors...) {
+		// Position 1, which founds a realm, exists even if no operation has shown it.
+		if log := c.logs[origin]; log != nil && c.originEnds[origin] < max(log.observedEnd, 1) {
+			c.addViolation(PromiseDelivery, "%s replays %s up to position %d; answers have shown %d", c.realm.Name, origin, c.originEnds[origin], log.observedEnd)
+		}
+	}
+	for _, node := range c.realm.Nodes {
+		if c.finalCursors[node] < c.deliveryCursor {
+			c.addViolation(PromiseDelivery, "node %s of %s replays up to cursor %d of %d", node, c.realm.Name, c.finalCursors[node], c.deliveryCursor)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package traffic
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/test/checker"
+)
+
+// waitUntilSettled waits twice, because a request from another realm can start builds in a realm that had none left.
+func (s *Session) waitUntilSettled(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for pass := 0; pass < 2 && s.hasBuilds(); pass++ {
+		if err := s.visitRealms(ctx, s.waitForBuilds); err != nil {
+			return err
+		}
+	}
+	return s.waitForReplication(ctx)
+}
+
+// waitForReplication waits until every node is ready and can read all that its realm and its origins have committed so far.
+func (s *Session) waitForReplication(ctx context.Context) error {
+	var mutex sync.Mutex
+	ends := map[string]api.Position{}
+	err := s.visitRealms(ctx, func(ctx context.Context, local *realm) error {
+		return fleet.Poll(ctx, func() error {
+			page, err := local.client.ReadEvents(ctx, api.ReadEventsRequest{Realm: local.Name, Backward: true, Limit: 1})
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, event := range page.Events {
+				ends[local.Name] = event.Position
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return s.visitRealms(ctx, func(ctx context.Context, local *realm) error {
+		return fleet.Poll(ctx, func() error { return local.checkReplication(ctx, ends) })
+	})
+}
+
+func (r *realm) checkReplication(ctx context.Context, ends map[string]api.Position) error {
+	for _, node := range r.nodeClients {
+		status, err := node.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if err := fleet.CheckReady(status); err != nil {
+			return err
+		}
+		for _, origin := range append([]string{r.Name}, r.Mirrors...) {
+			if position := fleet.FindReadablePosition(status, origin); position < ends[origin] {
+				return fmt.Errorf("node %s can read %s up to position %d of %d", status.Node, origin, position, ends[origin])
+			}
+		}
+	}
+	return nil
+}
+
+// recordFinalState reads each reference after everything that is compared with it, because logs may still grow.
+func (s *Session) recordFinalState(ctx context.Context) error {
+	for _, record := range []func(context.Context, *realm) error{s.recordFinalReplays, s.recordMergedOrder, s.recordLog} {
+		if err := s.visitRealms(ctx, record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Session) recordFinalReplays(ctx context.Context, local *realm) error {
+	var replays errgroup.Group
+	for index, nodeName := range local.Nodes {
+		replays.Go(func() error {
+			// Pages are sent ahead, so each is only as recent as the start of the replay.
+			replay, first := checker.Replay{FinalNode: nodeName}, s.beginOperation(local, "grpc "+nodeName)
+			for page, err := range api.ReplayPages(ctx, local.nodeClients[index], api.ReadEventsRequest{Limit: api.MaxPageEvents}) {
+				if err != nil {
+					return fmt.Errorf("replay on node %s after cursor %d: %w", nodeName, replay.After, err)
+				}
+				s.endReplay(first, replay, page, nil)
+				replay.After = page.Cursor
+			}
+			return nil
+		})
+	}
+	return replays.Wait()
+}
+
+func (s *Session) recordMergedOrder(ctx context.Context, local *realm) error {
+	for page, err := range api.ReplayPages(ctx, local.client, api.ReadEventsRequest{Limit: api.MaxPageEvents}) {
+		if err != nil {
+			return err
+		}
+		for _, span := range checker.AppendSpans(nil, page.Events...) {
+			s.history.Write(local.Name, checker.SectionOrder, span)
+		}
+	}
+	return nil
+}
+
+func (s *Session) recordLog(ctx context.Context, local *realm) error {
+	for event, err := range api.ReplayEvents(ctx, local.client, api.ReadEventsRequest{Realm: local.Name, Limit: api.MaxPageEvents}) {
+		if err != nil {
+			return err
+		}
+		s.history.Write(local.Name, checker.SectionLog, checker.SummarizeLogEvent(&event))
+	}
+	return nil
+}

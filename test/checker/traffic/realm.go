@@ -1,0 +1,170 @@
+package traffic
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/test/checker"
+)
+
+// store is what the Go client and the HTTP API have in common.
+type store interface {
+	Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error)
+	ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error)
+	ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error)
+	SubscribeEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.Event, error]
+	Close() error
+}
+
+type grpcStore struct{ *client.Client }
+
+func (g grpcStore) SubscribeEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.Event, error] {
+	return api.SubscribeEvents(ctx, g.Client, request)
+}
+
+// endpoint is one way to reach a realm.
+type endpoint struct {
+	store
+	name       string
+	hasRetries bool
+}
+
+// withRandomTimeout bounds a call. A few calls are abandoned while they are in flight.
+func withRandomTimeout(ctx context.Context, random *rand.Rand) (context.Context, context.CancelFunc) {
+	if random.IntN(50) == 0 {
+		return context.WithTimeout(ctx, time.Duration(random.Int64N(int64(5*time.Millisecond))))
+	}
+	// The longest timeout exceeds those of the nodes and of the client's retries.
+	return context.WithTimeout(ctx, ChooseItem(random, time.Second, 4*time.Second, 2*client.DefaultRetryTimeout))
+}
+
+// realm has the clients of one realm and the state of the load on it.
+type realm struct {
+	checker.Realm
+	// client discovers nodes and retries. nodeClients, parallel to Nodes, retry on one node.
+	client      *client.Client
+	nodeClients []*client.Client
+	// singleAttemptEndpoints has the gRPC and HTTP API of each node.
+	singleAttemptEndpoints []endpoint
+	// origins are those of Mirrors that are part of the run.
+	origins []*realm
+
+	groups groupPool
+	// acknowledgedCallTime is the Operation.Call of a recent append that stored new events.
+	acknowledgedCallTime atomic.Int64
+	// recentCursors has a recently returned api.Cursor by origin, and that of the merged order under "".
+	recentCursors sync.Map
+	wantCount     atomic.Int64
+}
+
+const retryingClientName = "client"
+
+func (r *realm) chooseEndpoint(random *rand.Rand) endpoint {
+	if random.IntN(3) == 0 {
+		return endpoint{store: grpcStore{r.client}, name: retryingClientName, hasRetries: true}
+	}
+	return ChooseItem(random, r.singleAttemptEndpoints...)
+}
+
+// chooseOrigin returns r or a realm that it mirrors.
+func (r *realm) chooseOrigin(random *rand.Rand) *realm {
+	if len(r.origins) > 0 && random.IntN(3) == 0 {
+		return ChooseItem(random, r.origins...)
+	}
+	return r
+}
+
+func (s *Session) connectRealms(ctx context.Context, httpAddresses []string) error {
+	for _, address := range httpAddresses {
+		if err := s.connectNode(ctx, address); err != nil {
+			return fmt.Errorf("node at %s: %w", address, err)
+		}
+	}
+	for _, local := range s.realms {
+		s.manifest.Realms = append(s.manifest.Realms, local.Realm)
+		for _, name := range local.Mirrors {
+			if origin := s.realmsByName[name]; origin != nil {
+				local.origins = append(local.origins, origin)
+			}
+		}
+	}
+	return s.waitForReplication(ctx)
+}
+
+func (s *Session) connectNode(ctx context.Context, httpAddress string) error {
+	var status api.Status
+	httpAPI := newHTTPStore(httpAddress)
+	err := fleet.Poll(ctx, func() (err error) {
+		if status, err = httpAPI.fetchStatus(ctx); err != nil {
+			return err
+		}
+		return fleet.CheckReady(status)
+	})
+	if err != nil {
+		return err
+	}
+	local, err := s.findOrAddRealm(status)
+	if err != nil {
+		return err
+	}
+	local.Nodes = append(local.Nodes, status.Node)
+	for _, mirror := range status.Mirrors {
+		if !slices.Contains(local.Mirrors, mirror.Realm) {
+			local.Mirrors = append(local.Mirrors, mirror.Realm)
+		}
+	}
+	config := client.Config{Endpoints: []string{httpAddress}, DisableDiscovery: true, RetryTimeout: time.Minute}
+	retrying, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	local.nodeClients = append(local.nodeClients, retrying)
+	config.RetryTimeout = -1
+	singleAttempt, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	local.singleAttemptEndpoints = append(local.singleAttemptEndpoints,
+		endpoint{store: grpcStore{singleAttempt}, name: "grpc " + status.Node}, endpoint{store: httpAPI, name: "http " + status.Node})
+	return nil
+}
+
+func (s *Session) findOrAddRealm(status api.Status) (local *realm, err error) {
+	if local = s.realmsByName[status.Realm]; local != nil {
+		return local, nil
+	}
+	// The name becomes part of file names.
+	if err := api.ValidateRealm(status.Realm); err != nil {
+		return nil, err
+	}
+	var config client.Config
+	for _, member := range status.Members {
+		config.Endpoints = append(config.Endpoints, member.GRPCAddress)
+	}
+	local = &realm{Realm: checker.Realm{Name: status.Realm}, groups: groupPool{prefix: status.Realm + "/" + s.manifest.Scope + "/"}}
+	if local.client, err = client.New(config); err != nil {
+		return nil, err
+	}
+	s.realms, s.realmsByName[local.Name] = append(s.realms, local), local
+	return local, nil
+}
+
+func (s *Session) closeClients() {
+	for _, local := range s.realms {
+		for _, opened := range append(local.nodeClients, local.client) {
+			_ = opened.Close()
+		}
+		for _, opened := range local.singleAttemptEndpoints {
+			_ = opened.Close()
+		}
+	}
+}

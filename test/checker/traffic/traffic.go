@@ -1,0 +1,207 @@
+// Package traffic sends a random mix of requests to running realms, through the
+// Go client and HTTP, and records them as a history for package checker.
+package traffic
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/test/checker"
+)
+
+const (
+	// maxConcurrentCalls bounds the calls in progress of one loop.
+	maxConcurrentCalls = 1024
+	// maxConcurrentRealms bounds the realms that are prepared or read at once.
+	maxConcurrentRealms = 16
+	maxBatchEvents      = api.MaxAppendEvents / checker.GroupStreamCount / 2
+)
+
+// Workload describes the requests. Rates are per realm.
+type Workload struct {
+	Seed uint64
+	// OperationsPerSecond counts appends, which are about half, and reads.
+	OperationsPerSecond float64
+	// BatchEvents is the most events that an append has for one stream.
+	BatchEvents int
+	// LargeEventShare is the share of appends with an event of up to maxPaddingBytes.
+	LargeEventShare float64
+	// BuildRequestsPerSecond counts wants, cancels and taints. Above 0, every realm needs a worker.
+	BuildRequestsPerSecond float64
+}
+
+// DefaultWorkload is a moderate load without builds.
+var DefaultWorkload = Workload{OperationsPerSecond: 200, BatchEvents: 4, LargeEventShare: 0.002}
+
+// RegisterFlags defines a flag for each field, with the field's value as its default.
+func (w *Workload) RegisterFlags(flags *flag.FlagSet) {
+	flags.Uint64Var(&w.Seed, "seed", w.Seed, "seed of the random choices; 0 selects a new one")
+	flags.Float64Var(&w.OperationsPerSecond, "rate", w.OperationsPerSecond, "appends and reads per second and realm")
+	flags.IntVar(&w.BatchEvents, "batch-events", w.BatchEvents, "most events per stream in one append")
+	flags.Float64Var(&w.LargeEventShare, "large-event-share", w.LargeEventShare, "share of appends with an event of up to 300 KiB")
+	flags.Float64Var(&w.BuildRequestsPerSecond, "build-rate", w.BuildRequestsPerSecond, "wants, cancels and taints per second and realm; needs workers")
+}
+
+// Config describes a run.
+type Config struct {
+	Workload
+	// HTTPAddresses has the HOST:PORT of every node, of one or more realms.
+	HTTPAddresses []string
+	// Links is the topology, if the caller records link faults.
+	Links []checker.Link
+	// Directory receives the history.
+	Directory string
+}
+
+// Session is a running, recorded load. Methods other than Finish are safe for concurrent use.
+type Session struct {
+	workload        Workload
+	history         *checker.Writer
+	realms          []*realm
+	realmsByName    map[string]*realm
+	lastOperationID atomic.Uint64
+	cancelLoops     context.CancelFunc
+	loops           sync.WaitGroup
+
+	// manifestMutex guards manifest.Faults.
+	manifestMutex sync.Mutex
+	manifest      checker.Manifest
+}
+
+// Start waits until all nodes are ready, and starts the load. The parameter ctx covers the start only.
+func Start(ctx context.Context, config Config) (_ *Session, err error) {
+	if config.OperationsPerSecond <= 0 || config.BatchEvents < 1 || config.BatchEvents > maxBatchEvents {
+		return nil, fmt.Errorf("rate %v must be positive and batch-events %d between 1 and %d", config.OperationsPerSecond, config.BatchEvents, maxBatchEvents)
+	}
+	s := &Session{workload: config.Workload, realmsByName: map[string]*realm{}}
+	s.manifest = checker.Manifest{Scope: "check-" + strconv.FormatInt(time.Now().UnixMicro(), 36), Links: config.Links}
+	if s.history, err = checker.NewWriter(config.Directory); err != nil {
+		return nil, err
+	}
+	if err = s.connectRealms(ctx, config.HTTPAddresses); err == nil && s.hasBuilds() {
+		err = s.visitRealms(ctx, s.applyJobs)
+	}
+	if err != nil {
+		s.closeClients()
+		return nil, err
+	}
+	ctx, s.cancelLoops = context.WithCancel(context.WithoutCancel(ctx))
+	s.manifest.Start = time.Now()
+	seeds := rand.New(rand.NewPCG(config.Seed, 0))
+	for _, local := range s.realms {
+		s.startOpenLoop(ctx, DeriveRandom(seeds), local, config.OperationsPerSecond, s.sendStoreRequest)
+		s.startOpenLoop(ctx, DeriveRandom(seeds), local, config.OperationsPerSecond/20, refreshCursors)
+		if s.hasBuilds() {
+			s.startOpenLoop(ctx, DeriveRandom(seeds), local, config.BuildRequestsPerSecond, s.sendBuildRequest)
+		}
+		s.startSubscribers(ctx, seeds, local)
+	}
+	return s, nil
+}
+
+// DeriveRandom returns a generator for another goroutine.
+func DeriveRandom(parent *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(parent.Uint64(), 0)) }
+
+// ChooseItem returns a random element of items.
+func ChooseItem[Item any](random *rand.Rand, items ...Item) Item {
+	return items[random.IntN(len(items))]
+}
+
+// startOpenLoop calls send at a fixed rate until ctx ends, whether or not earlier calls have returned.
+func (s *Session) startOpenLoop(ctx context.Context, seeds *rand.Rand, local *realm, callsPerSecond float64, send func(context.Context, *rand.Rand, *realm)) {
+	s.loops.Go(func() {
+		var calls errgroup.Group
+		calls.SetLimit(maxConcurrentCalls)
+		for limiter := rate.NewLimiter(rate.Limit(callsPerSecond), 1+int(callsPerSecond/20)); limiter.Wait(ctx) == nil; {
+			random := DeriveRandom(seeds)
+			calls.Go(func() error {
+				send(ctx, random, local)
+				return nil
+			})
+		}
+		_ = calls.Wait()
+	})
+}
+
+func (s *Session) visitRealms(ctx context.Context, visit func(context.Context, *realm) error) error {
+	visits, ctx := errgroup.WithContext(ctx)
+	visits.SetLimit(maxConcurrentRealms)
+	for _, local := range s.realms {
+		visits.Go(func() error {
+			if err := visit(ctx, local); err != nil {
+				return fmt.Errorf("realm %s: %w", local.Name, err)
+			}
+			return nil
+		})
+	}
+	return visits.Wait()
+}
+
+// Elapsed returns the current time of the history.
+func (s *Session) Elapsed() time.Duration { return time.Since(s.manifest.Start) }
+
+// RecordFault adds a fault that has ended to the history.
+func (s *Session) RecordFault(fault checker.Fault) {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	s.manifest.Faults = append(s.manifest.Faults, fault)
+}
+
+// WaitForAcknowledgement returns once the named realm has acknowledged new events that were sent after the call.
+func (s *Session) WaitForAcknowledgement(ctx context.Context, realmName string) error {
+	start := s.Elapsed()
+	return fleet.Poll(ctx, func() error {
+		if time.Duration(s.realmsByName[realmName].acknowledgedCallTime.Load()) < start {
+			return fmt.Errorf("realm %s has acknowledged no append for %v", realmName, s.Elapsed()-start)
+		}
+		return nil
+	})
+}
+
+// beginOperation returns the record of a call that starts now.
+func (s *Session) beginOperation(local *realm, clientName string) *checker.Operation {
+	return &checker.Operation{ID: s.lastOperationID.Add(1), Realm: local.Name, Client: clientName, Call: s.Elapsed()}
+}
+
+// endOperation records a call on the log of origin or, if origin is empty, on the merged order.
+func (s *Session) endOperation(operation *checker.Operation, origin string, err error) {
+	operation.Return = s.Elapsed()
+	if err != nil {
+		operation.Error = api.AsError(err, api.CodeInternal)
+	}
+	if origin == "" {
+		s.history.Write(operation.Realm, checker.SectionMerged, operation)
+	} else {
+		s.history.Write(origin, checker.SectionOperations, operation)
+	}
+}
+
+// Finish stops the load, waits up to settleTimeout until all nodes are ready, all
+// builds have ended and all mirrors are current, records what every node replays,
+// and checks the history. The error does not include the violations in the report.
+func (s *Session) Finish(ctx context.Context, settleTimeout time.Duration, limits checker.Limits) (*checker.Report, error) {
+	s.manifest.LoadEnd = s.Elapsed()
+	s.cancelLoops()
+	s.loops.Wait()
+	err := s.waitUntilSettled(ctx, settleTimeout)
+	if err == nil {
+		err = s.recordFinalState(ctx)
+	}
+	s.closeClients()
+	if err := errors.Join(err, s.history.Close(s.manifest)); err != nil {
+		return nil, err
+	}
+	return checker.Check(s.history.Directory, limits)
+}

@@ -1,0 +1,85 @@
+package fault
+
+import (
+	"cmp"
+	"flag"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/test/checker/traffic"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+var (
+	soakPlan   = plan{Workload: traffic.DefaultWorkload}
+	soakFaults = flag.String("faults", strings.Join(faultClasses, ","), "comma-separated classes of faults; empty injects none")
+)
+
+func init() {
+	soakPlan.BuildRequestsPerSecond = 4
+	soakPlan.RegisterFlags(flag.CommandLine)
+	flag.DurationVar(&soakPlan.duration, "duration", 0, "time during which faults start; 0 skips TestSoak")
+	flag.IntVar(&soakPlan.Sites, "sites", 3, "count of sites")
+	flag.IntVar(&soakPlan.Nodes, "nodes", 5, "nodes per site")
+	flag.IntVar(&soakPlan.HQNodes, "hq-nodes", 5, "nodes of headquarters")
+	flag.IntVar(&soakPlan.Workers, "workers", 2, "workers per realm; 0 disables builds")
+	flag.BoolVar(&soakPlan.hasRandomTopology, "random-topology", true, "add random links and mirrors between sites")
+	flag.DurationVar(&soakPlan.faultInterval, "fault-interval", 4*time.Second, "longest time between two faults of one realm")
+	flag.DurationVar(&soakPlan.linkOutage, "link-outage", 40*time.Second, "longest outage of a link")
+	flag.DurationVar(&soakPlan.settleTimeout, "settle-timeout", 5*time.Minute, "time for all nodes to be ready and current, before and after the load")
+}
+
+func TestSoak(t *testing.T) {
+	if soakPlan.duration == 0 {
+		t.Skip("requires -duration")
+	}
+	p := soakPlan
+	p.Seed, p.faultClasses = cmp.Or(p.Seed, uint64(rand.Uint32())), strings.Fields(strings.ReplaceAll(*soakFaults, ",", " "))
+	require.Subset(t, faultClasses, p.faultClasses, "-faults has an unknown class")
+	runPlan(t, p)
+}
+
+func newShortPlan(seed uint64, shape harness.Shape, classes ...string) plan {
+	workload := traffic.DefaultWorkload
+	workload.Seed, workload.OperationsPerSecond, workload.BuildRequestsPerSecond = seed, 150/float64(shape.Sites+1), 3
+	return plan{
+		Workload: workload, Shape: shape, faultClasses: classes,
+		duration: 20 * time.Second, faultInterval: time.Second, linkOutage: 6 * time.Second, settleTimeout: harness.Timeout,
+	}
+}
+
+// requireCoverage runs p and requires that its history has operations of each of the named kinds.
+func requireCoverage(t *testing.T, p plan, countNames ...string) {
+	t.Parallel()
+	counts := runPlan(t, p).Counts
+	for _, name := range append(countNames, "faults", "append/ok", "read/ok", "replay/ok", "subscription/ok") {
+		require.Positive(t, counts[name], name)
+	}
+}
+
+func TestPromisesHoldUnderProcessAndClockFaults(t *testing.T) {
+	p := newShortPlan(1, harness.Shape{HQNodes: 5}, classKill, classPause, classOutage, classClock)
+	requireCoverage(t, p, "append/duplicate", "append/wrong_expected_version", "append/event_id_conflict", "append/outcome_unknown")
+}
+
+func TestPromisesHoldUnderPeerPartitions(t *testing.T) {
+	requireCoverage(t, newShortPlan(2, harness.Shape{HQNodes: 5}, classPartition))
+}
+
+func TestPromisesHoldUnderDiskFaults(t *testing.T) {
+	requireCoverage(t, newShortPlan(3, harness.Shape{Sites: 1, Nodes: 3, HQNodes: 5}, classDisk, classOutage), "remote_read/ok")
+}
+
+func TestPromisesHoldUnderWorkerFaults(t *testing.T) {
+	requireCoverage(t, newShortPlan(4, harness.Shape{HQNodes: 3, Workers: 3}, classWorker, classKill), "want/ok", "run/RunSucceeded", "run/RunFailed")
+}
+
+func TestPromisesHoldInANetworkThatIsNeverWhole(t *testing.T) {
+	p := newShortPlan(5, harness.Shape{Sites: 3, Nodes: 1, HQNodes: 3, Workers: 1}, classLink, classKill)
+	p.hasRandomTopology = true
+	requireCoverage(t, p, "remote_append/ok", "remote_read/ok", "run/RunSucceeded")
+}

@@ -1,0 +1,186 @@
+package fault
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/test/checker"
+	"github.com/kolvana/realmlog/test/checker/traffic"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+// Classes of faults. Only classOutage takes the majority from a realm.
+const (
+	classKill      = "kill"
+	classPause     = "pause"
+	classDisk      = "disk"
+	classPartition = "partition"
+	classOutage    = "outage"
+	classClock     = "clock"
+	classWorker    = "worker"
+	classLink      = "link"
+)
+
+var faultClasses = []string{classKill, classPause, classDisk, classPartition, classOutage, classClock, classWorker, classLink}
+
+const (
+	heartbeatInterval = 500 * time.Millisecond
+	leaseTimeout      = 5 * time.Second
+)
+
+// plan describes one run.
+type plan struct {
+	traffic.Workload
+	harness.Shape
+	faultClasses      []string
+	hasRandomTopology bool
+
+	duration, faultInterval, linkOutage, settleTimeout time.Duration
+}
+
+func (p plan) hasClass(class string) bool { return slices.Contains(p.faultClasses, class) }
+
+// injector injects the faults of a plan. Its methods run on several goroutines, so they return errors.
+type injector struct {
+	plan
+	t       *testing.T
+	local   *harness.Fleet
+	session *traffic.Session
+	links   []checker.Link
+}
+
+// faultSource injects one fault and ends it. Each source is called repeatedly on a goroutine of its own.
+type faultSource func(ctx context.Context, random *rand.Rand) error
+
+func runPlan(t *testing.T, p plan) *checker.Report {
+	t.Logf("seed %d, fleet %+v, faults %v", p.Seed, p.Shape, p.faultClasses)
+	random := rand.New(rand.NewPCG(p.Seed, 1))
+	options := harness.Options{
+		Shape: p.Shape, HeartbeatInterval: heartbeatInterval, LeaseTimeout: leaseTimeout,
+		ProxyPeers: p.hasClass(classPartition) || p.hasClass(classWorker),
+	}
+	if p.hasRandomTopology {
+		options.DirectLinks, options.Mirrors = generateTopology(random, p.Sites)
+		t.Logf("direct links %+v, mirrors through headquarters %v", options.DirectLinks, options.Mirrors)
+	}
+	if p.Workers == 0 {
+		p.BuildRequestsPerSecond = 0
+	}
+	i := &injector{plan: p, t: t, local: harness.Start(t, options), links: listLinks(options)}
+	i.startSession()
+
+	faultError := i.runSources(random)
+	finishing, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if faultError != nil {
+		// A fault may still be active, so the fleet cannot settle.
+		cancel()
+	}
+	report, err := i.session.Finish(finishing, p.settleTimeout, checker.DefaultLimits)
+	require.NoError(t, errors.Join(faultError, i.local.CheckCrashes()))
+	require.NoError(t, err)
+	require.NoError(t, report.Err())
+	encoded, err := json.Marshal(report)
+	require.NoError(t, err)
+	t.Logf("seed %d: %s", p.Seed, encoded)
+	return report
+}
+
+func (i *injector) startSession() {
+	directory, err := os.MkdirTemp("", "realmlog-history-")
+	require.NoError(i.t, err)
+	i.t.Cleanup(func() {
+		if i.t.Failed() {
+			i.t.Logf("kept the history of seed %d in %s", i.Seed, directory)
+		} else {
+			require.NoError(i.t, os.RemoveAll(directory))
+		}
+	})
+	config := traffic.Config{Workload: i.Workload, Links: i.links, Directory: directory}
+	for _, node := range i.local.Nodes() {
+		config.HTTPAddresses = append(config.HTTPAddresses, node.HTTPAddress)
+	}
+	require.NoError(i.t, callWithTimeout(i.t.Context(), i.settleTimeout, func(ctx context.Context) error {
+		i.session, err = traffic.Start(ctx, config)
+		return err
+	}))
+}
+
+func (i *injector) listSources() (sources []faultSource) {
+	for _, realm := range i.local.Realms() {
+		faults := realmInjector{injector: i, realm: realm}
+		sources = append(sources, faults.injectNodeFaults)
+		if i.hasClass(classClock) && len(realm.Nodes) >= 3 {
+			sources = append(sources, faults.stepClock)
+		}
+		if i.hasClass(classWorker) && len(realm.Workers) > 0 {
+			sources = append(sources, faults.injectWorkerFault)
+		}
+	}
+	return sources
+}
+
+// runSources returns once the duration has passed and all faults have ended, or after the first error.
+func (i *injector) runSources(seeds *rand.Rand) error {
+	group, ctx := errgroup.WithContext(i.t.Context())
+	for _, injectFault := range i.listSources() {
+		random := traffic.DeriveRandom(seeds)
+		group.Go(func() (err error) {
+			for err == nil && i.sleepWithinRun(ctx, chooseDuration(random, i.faultInterval)) {
+				err = injectFault(ctx, traffic.DeriveRandom(random))
+			}
+			return err
+		})
+	}
+	if i.hasClass(classLink) && len(i.links) > 0 {
+		group.Go(func() error { return i.rotateLinkFaults(ctx, seeds) })
+	}
+	return group.Wait()
+}
+
+// sleepWithinRun sleeps for duration, or until the run ends, and reports whether another fault may start.
+func (i *injector) sleepWithinRun(ctx context.Context, duration time.Duration) bool {
+	return notify.Sleep(ctx, min(duration, i.duration-i.session.Elapsed())) == nil && i.session.Elapsed() < i.duration
+}
+
+// beginFault logs a fault that starts now. The returned function ends it and adds it to the history.
+func (i *injector) beginFault(fault checker.Fault, format string, arguments ...any) (endFault func()) {
+	fault.Description, fault.Start = fmt.Sprintf(format, arguments...), i.session.Elapsed()
+	i.t.Logf("%s %s", time.Now().UTC().Format("15:04:05.000"), fault.Description)
+	return func() {
+		fault.End = i.session.Elapsed()
+		i.session.RecordFault(fault)
+	}
+}
+
+func chooseDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Float64() * float64(limit))
+}
+
+// sleepRandomly sleeps for up to one of limits, or until ctx ends.
+func sleepRandomly(ctx context.Context, random *rand.Rand, limits ...time.Duration) {
+	_ = notify.Sleep(ctx, chooseDuration(random, traffic.ChooseItem(random, limits...)))
+}
+
+func shuffleItems[Item any](random *rand.Rand, items []Item) []Item {
+	items = slices.Clone(items)
+	random.Shuffle(len(items), func(a, b int) { items[a], items[b] = items[b], items[a] })
+	return items
+}
+
+func callWithTimeout(ctx context.Context, timeout time.Duration, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return call(ctx)
+}

@@ -1,0 +1,205 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
+	"github.com/kolvana/realmlog/test/checker"
+	"github.com/kolvana/realmlog/test/checker/traffic"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+// faultDurations lie on both sides of the election timeout and of the grace period of recovery.
+var faultDurations = []time.Duration{100 * time.Millisecond, time.Second, 3 * time.Second, 8 * time.Second}
+
+// realmInjector injects the faults of one realm.
+type realmInjector struct {
+	*injector
+	realm *fleet.Realm
+}
+
+// injectNodeFaults runs one episode of faults and waits until the realm has recovered from it.
+// Episodes do not overlap, so at most a minority of the disks is old or damaged at any time.
+func (r realmInjector) injectNodeFaults(ctx context.Context, random *rand.Rand) error {
+	episodes := slices.Repeat([]faultSource{r.failMinority}, 5)
+	if r.hasClass(classPartition) && len(r.realm.Nodes) >= 3 {
+		episodes = append(episodes, r.blockRandomPeers)
+	}
+	if r.hasClass(classOutage) {
+		episodes = append(episodes, r.killMajority)
+	}
+	if err := traffic.ChooseItem(random, episodes...)(ctx, random); err != nil {
+		return err
+	}
+	return callWithTimeout(ctx, harness.Timeout, func(ctx context.Context) (err error) {
+		for _, node := range r.realm.Nodes {
+			if err := node.WaitForStatus(ctx, fleet.CheckReady); err != nil {
+				return fmt.Errorf("after all faults of %s ended: %w", r.realm.Name, err)
+			}
+		}
+		return nil
+	})
+}
+
+func (r realmInjector) minoritySize() int { return (len(r.realm.Nodes) - 1) / 2 }
+
+// shuffleNodes returns the nodes in random order, but in half of the calls with the leader first.
+func (r realmInjector) shuffleNodes(ctx context.Context, random *rand.Rand) ([]*fleet.Node, error) {
+	nodes := shuffleItems(random, r.realm.Nodes)
+	if random.IntN(2) == 0 {
+		return nodes, nil
+	}
+	return nodes, callWithTimeout(ctx, harness.Timeout, func(ctx context.Context) error {
+		leader, err := r.realm.WaitForLeader(ctx)
+		if err == nil {
+			nodes[slices.Index(nodes, leader)], nodes[0] = nodes[0], leader
+		}
+		return err
+	})
+}
+
+// holdFault keeps a fault that leaves a majority for a random time. Most calls
+// also wait for an acknowledgement, so that the end of a fault cannot hide a stuck realm.
+func (r realmInjector) holdFault(ctx context.Context, random *rand.Rand) error {
+	if sleepRandomly(ctx, random, faultDurations...); random.IntN(4) == 0 {
+		return nil
+	}
+	return callWithTimeout(ctx, checker.DefaultLimits.MaxUnavailability, func(ctx context.Context) error {
+		return r.session.WaitForAcknowledgement(ctx, r.realm.Name)
+	})
+}
+
+func (r realmInjector) failMinority(ctx context.Context, random *rand.Rand) error {
+	faults := slices.DeleteFunc(listNodeFaults(), func(fault nodeFault) bool { return !r.hasClass(fault.class) })
+	if len(faults) == 0 || r.minoritySize() == 0 {
+		return nil
+	}
+	var failed []*fleet.Node
+	var undoSteps []func() error
+	for range 1 + random.IntN(r.minoritySize()) {
+		nodes := shuffleItems(random, r.realm.Nodes)
+		if len(failed) == 0 {
+			var err error
+			if nodes, err = r.shuffleNodes(ctx, random); err != nil {
+				return err
+			}
+		}
+		node := nodes[slices.IndexFunc(nodes, func(node *fleet.Node) bool { return !slices.Contains(failed, node) })]
+		fault := traffic.ChooseItem(random, faults...)
+		defer r.beginFault(checker.Fault{}, "node %s: %s", node.Name, fault.name)()
+		undo, err := fault.inject(ctx, target{realmInjector: r, node: node, random: traffic.DeriveRandom(random)})
+		if err != nil {
+			return fmt.Errorf("inject %q into %s: %w", fault.name, node.Name, err)
+		}
+		failed, undoSteps = append(failed, node), append(undoSteps, undo)
+		sleepRandomly(ctx, random, 0, time.Second)
+	}
+	if err := r.holdFault(ctx, random); err != nil {
+		return err
+	}
+	return runConcurrently(undoSteps)
+}
+
+// blockRandomPeers blocks random directions between nodes. Without classOutage, one majority stays fully connected.
+func (r realmInjector) blockRandomPeers(ctx context.Context, random *rand.Rand) error {
+	nodes, err := r.shuffleNodes(ctx, random)
+	if err != nil {
+		return err
+	}
+	majority, fault := nodes[r.minoritySize():], checker.Fault{}
+	if r.hasClass(classOutage) && random.IntN(3) == 0 {
+		majority, fault.RealmWithoutMajority = nil, r.realm.Name
+	}
+	var blocked []fleet.NodePair
+	for _, sender := range nodes {
+		for _, receiver := range nodes {
+			isProtected := sender == receiver || slices.Contains(majority, sender) && slices.Contains(majority, receiver)
+			if random.IntN(2) == 0 && !isProtected {
+				blocked = append(blocked, fleet.NodePair{sender.Name, receiver.Name})
+			}
+		}
+	}
+	defer r.beginFault(fault, "realm %s: block %v", r.realm.Name, blocked)()
+	if err := r.realm.SetBlockedPeers(blocked); err != nil {
+		return err
+	}
+	if majority == nil {
+		sleepRandomly(ctx, random, faultDurations...)
+	} else if err := r.holdFault(ctx, random); err != nil {
+		return err
+	}
+	return r.realm.SetBlockedPeers(nil)
+}
+
+// killMajority kills a majority or all nodes, perhaps damages the disks of a minority, and starts the nodes in random order.
+func (r realmInjector) killMajority(ctx context.Context, random *rand.Rand) error {
+	nodes, err := r.shuffleNodes(ctx, random)
+	if err != nil {
+		return err
+	}
+	nodes = nodes[:len(nodes)-traffic.ChooseItem(random, 0, r.minoritySize())]
+	var kills, damageSteps, repairs []func() error
+	for index, node := range nodes {
+		victim := target{realmInjector: r, node: node, random: traffic.DeriveRandom(random)}
+		kills = append(kills, victim.killNode)
+		if fault := traffic.ChooseItem(random, diskFaults...); r.hasClass(classDisk) && index < r.minoritySize() && random.IntN(2) == 0 {
+			defer r.beginFault(checker.Fault{}, "node %s: %s during the next outage", node.Name, fault.name)()
+			damage, err := fault.prepare(ctx, victim)
+			if err != nil {
+				return err
+			}
+			damageSteps, repairs = append(damageSteps, damage), append(repairs, func() error { return victim.waitForRepair(ctx) })
+		}
+	}
+	endOutage := r.beginFault(checker.Fault{RealmWithoutMajority: r.realm.Name}, "realm %s: kill %d nodes", r.realm.Name, len(nodes))
+	err = errors.Join(runConcurrently(kills), runConcurrently(damageSteps))
+	sleepRandomly(ctx, random, faultDurations...)
+	for _, node := range shuffleItems(random, nodes) {
+		// A delay could leave intact nodes absent for the grace period while others are damaged, which exceeds the fault bound.
+		if err = errors.Join(err, node.Start()); len(damageSteps) == 0 {
+			sleepRandomly(ctx, random, 0, time.Second)
+		}
+	}
+	endOutage()
+	return errors.Join(err, runConcurrently(repairs))
+}
+
+// stepClock gives one node a wrong clock, independently of its other faults.
+func (r realmInjector) stepClock(ctx context.Context, random *rand.Rand) error {
+	node := traffic.ChooseItem(random, r.realm.Nodes...)
+	offset := traffic.ChooseItem[time.Duration](random, -1, 1) * traffic.ChooseItem(random, time.Minute, time.Hour, 365*24*time.Hour)
+	defer r.beginFault(checker.Fault{}, "node %s: clock offset %v", node.Name, offset)()
+	if err := node.SetClock(ctx, fleet.ClockSettings{OffsetMilliseconds: offset.Milliseconds()}); err != nil {
+		return err
+	}
+	r.sleepWithinRun(ctx, chooseDuration(random, 15*r.faultInterval))
+	return node.SetClock(ctx, fleet.ClockSettings{})
+}
+
+func (r realmInjector) injectWorkerFault(ctx context.Context, random *rand.Rand) (err error) {
+	worker := traffic.ChooseItem(random, r.realm.Workers...)
+	if err := worker.CheckCrash(); err != nil {
+		return err
+	}
+	action := traffic.ChooseItem(random, "kill", "stop", "pause", string(linkproxy.StateCut), string(linkproxy.StateBlackhole))
+	defer r.beginFault(checker.Fault{}, "worker %s: %s", worker.Name, action)()
+	undo := worker.Start
+	switch action {
+	case "kill":
+		worker.Kill()
+	case "stop":
+		worker.Stop()
+	case "pause":
+		undo, err = worker.Resume, worker.Pause()
+	default:
+		undo, err = func() error { return worker.Link.SetState(linkproxy.StateUp) }, worker.Link.SetState(linkproxy.State(action))
+	}
+	sleepRandomly(ctx, random, time.Second, 2*leaseTimeout)
+	return errors.Join(err, undo())
+}
