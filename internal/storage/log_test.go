@@ -211,16 +211,19 @@ func (f *fixture) runDuringIndexRead(action func()) {
 }
 
 func TestSlowReaderSurvivesMergeAndCachesNoStaleHead(t *testing.T) {
-	f := newFixture(t, 31, 10)
-	f.appendToStreams(10, func(int) string { return "r/hot" })
-	f.reopenLog()
-	f.runDuringIndexRead(func() {
-		f.appendEvents(100)
-		f.finishMaintenance()
-	})
-	head, err := f.log.Head("r/hot", 10)
-	require.NoError(t, err)
-	require.Equal(t, Head{Version: 9}, head)
-	require.Len(t, f.events, 110)
-	f.checkAllEvents()
+	// The second count is enough for a merge that deletes the run being read.
+	for _, appendCount := range []int{15, 100} {
+		f := newFixture(t, 31, 10)
+		f.appendToStreams(10, func(int) string { return "r/hot" })
+		f.reopenLog()
+		f.runDuringIndexRead(func() {
+			f.appendEvents(appendCount)
+			f.finishMaintenance()
+		})
+		head, err := f.log.Head("r/hot", 10)
+		require.NoError(t, err)
+		require.Equal(t, Head{Version: 9}, head)
+		require.Greater(t, f.events.collectHeads()["r/hot"].Version, head.Version)
+		f.checkAllEvents()
+	}
 }
