@@ -38,7 +38,7 @@ func newPartitionCommand() *cobra.Command {
 		Args:  requireArgument("REALM/PATH"),
 		RunE:  func(command *cobra.Command, arguments []string) error { return printOutput(command, arguments[0]) },
 	}
-	return newGroupCommand("partition", "Inspect partitions and their outputs", partitionListing.newCommand(), show, cat)
+	return newGroupCommand("partition", "Inspect partitions and their outputs", partitionListing.newCommand(), show, cat, newPartitionLogsCommand())
 }
 
 func printOutput(command *cobra.Command, partition string) error {
