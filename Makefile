@@ -20,3 +20,9 @@ SOAK_FLAGS ?= -count 5 -duration 2m
 soak: soak-fault
 soak-fault:
 	go test ./test/fault -run TestSoak -v -timeout 0 -failfast $(SOAK_FLAGS)
+
+.PHONY: lint-python
+lint-python:
+	ruff check examples
+	ruff format --check examples
+	mypy --strict examples
