@@ -92,11 +92,19 @@ func (s *catchupSite) injectSiteFaults(ctx context.Context, recordFault func(des
 		}
 		killNode(leader, recordFault)
 	}
-	for slices.Contains(s.scenario.Faults, FaultFlap) && s.number%3 == 1 && ctx.Err() == nil {
-		cutError := s.uplink.SetState(linkproxy.StateCut)
-		recordFault("cut the uplink of " + s.site.name)
+	if slices.Contains(s.scenario.Faults, FaultFlap) && s.number%3 == 1 {
+		return flapLink(ctx, s.uplink, func() { recordFault("cut the uplink of " + s.site.name) })
+	}
+	return nil
+}
+
+// flapLink cuts and restores link until ctx ends, and leaves it up.
+func flapLink(ctx context.Context, link *linkproxy.Link, recordCut func()) error {
+	for ctx.Err() == nil {
+		cutError := link.SetState(linkproxy.StateCut)
+		recordCut()
 		_ = notify.Sleep(ctx, flapDownTime)
-		if err := errors.Join(cutError, s.uplink.SetState(linkproxy.StateUp), notify.Sleep(ctx, flapUpTime)); err != nil {
+		if err := errors.Join(cutError, link.SetState(linkproxy.StateUp), notify.Sleep(ctx, flapUpTime)); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,9 @@ package bench
 import (
 	"context"
 	"fmt"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/fleet"
@@ -21,11 +24,8 @@ func (r *realm) startRuns(runCount int) error {
 	if _, err := r.client.ApplyJobs(ctx, api.ApplyJobsRequest{Jobs: []api.Job{liveJob}}); err != nil {
 		return err
 	}
-	for index := range runCount {
-		want := api.CreateWantRequest{ID: fmt.Sprintf("%s-%d", liveJob.Name, index), Partition: fmt.Sprintf("%s/%s/%d", r.name, liveJob.Name, index)}
-		if _, err := r.client.CreateWant(ctx, want); err != nil {
-			return err
-		}
+	if err := r.forEachLiveWant(runCount, func(request api.CreateWantRequest) error { return r.createWant(ctx, request) }); err != nil {
+		return err
 	}
 	return fleet.Poll(ctx, func() error {
 		runningCount, missingCount, err := r.countRuns(runCount)
@@ -38,13 +38,46 @@ func (r *realm) startRuns(runCount int) error {
 
 // countRuns returns how many of the expectedCount runs of liveJob are running, and how many are not.
 func (r *realm) countRuns(expectedCount int) (runningCount, missingCount int, err error) {
-	request := api.BuildListRequest{Job: liveJob.Name, State: string(api.RunRunning), Limit: api.MaxBuildListLimit}
-	for hasMore := expectedCount > 0; hasMore; hasMore = request.After != "" {
+	if expectedCount > 0 {
+		runningCount, err = r.countRunsInState(string(api.RunRunning))
+	}
+	return runningCount, expectedCount - runningCount, err
+}
+
+// countRunsInState counts the runs of liveJob in the realm's scope.
+func (r *realm) countRunsInState(state string) (runCount int, err error) {
+	request := api.BuildListRequest{PartitionPrefix: r.newWantRequest(liveJob, "").Partition, State: state, Limit: api.MaxBuildListLimit}
+	for hasMore := true; hasMore; hasMore = request.After != "" {
 		page, err := r.client.ListRuns(r.ctx, request)
 		if err != nil {
-			return 0, 0, err
+			return 0, err
 		}
-		runningCount, request.After = runningCount+len(page.Runs), page.Next
+		runCount, request.After = runCount+len(page.Runs), page.Next
 	}
-	return runningCount, expectedCount - runningCount, nil
+	return runCount, nil
+}
+
+// formatKeyPrefix returns the realm's scope in a form that a want ID may contain.
+func (r *realm) formatKeyPrefix() string { return strings.ReplaceAll(r.scope, "/", "-") }
+
+// newWantRequest returns the want for the partition of job that key identifies in the realm's scope.
+func (r *realm) newWantRequest(job api.Job, key any) api.CreateWantRequest {
+	scopedKey := fmt.Sprint(r.formatKeyPrefix(), key)
+	return api.CreateWantRequest{ID: job.Name + "-" + scopedKey, Partition: r.name + "/" + job.Name + "/" + scopedKey}
+}
+
+func (r *realm) createWant(ctx context.Context, request api.CreateWantRequest) error {
+	_, err := r.client.CreateWant(ctx, request)
+	return err
+}
+
+// forEachLiveWant calls send concurrently with each of runCount wants of liveJob, and returns the first error.
+func (r *realm) forEachLiveWant(runCount int, send func(api.CreateWantRequest) error) error {
+	const maxConcurrentRequests = 64
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRequests)
+	for index := range runCount {
+		group.Go(func() error { return send(r.newWantRequest(liveJob, index)) })
+	}
+	return group.Wait()
 }

@@ -27,6 +27,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchCatchupCommand(),
 		newBenchFailoverCommand(),
 		newBenchRestartCommand(),
+		newBenchBuildsCommand(),
 	)
 	command.PersistentFlags().Duration("timeout", 2*time.Hour, "time after which the benchmark fails")
 	command.PersistentFlags().String("cpu-profile", "", "`file` for a CPU profile of the load generator")

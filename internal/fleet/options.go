@@ -19,7 +19,7 @@ const HQ = "hq"
 const (
 	MaxSiteCount       = 999
 	MaxRealmNodeCount  = 9
-	MaxWorkerCount     = 100
+	MaxWorkerCount     = 1000
 	DefaultWorkerSlots = 10
 )
 
