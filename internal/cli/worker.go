@@ -40,7 +40,7 @@ func newWorkerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "worker",
 		Short:   "Run a realm's jobs on this machine",
-		Example: "  realmlog worker --endpoint 10.0.1.1:7411,10.0.1.2:7411 --name board-07 --slots 4 --label gpu",
+		Example: "  realmlog worker --endpoint 10.0.1.11:7401,10.0.1.12:7401 --name board-07 --slots 4 --label gpu",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runWorker(command, config) },
 	}

@@ -80,6 +80,16 @@ func (s *simulation) newNode() *node {
 
 func (s *simulation) injectsFault(oneIn int) bool { return s.hasFaults && s.random.IntN(oneIn) == 0 }
 
+func (s *simulation) deliverAt(due time.Duration, deliver func()) {
+	s.deliveries = append(s.deliveries, func() {
+		if s.now < due {
+			s.deliverAt(due, deliver)
+		} else {
+			deliver()
+		}
+	})
+}
+
 func (s *simulation) sendAppend(appends []api.StreamAppend, done func([]api.AppendResult, error)) {
 	acknowledge := func(results []api.AppendResult, err error) {
 		if complete := done; complete != nil {
@@ -87,12 +97,14 @@ func (s *simulation) sendAppend(appends []api.StreamAppend, done func([]api.Appe
 		}
 		done = nil
 	}
-	if s.injectsFault(50) {
-		if acknowledge(nil, api.Errorf(api.CodeOutcomeUnknown, "injected")); s.injectsFault(2) {
+	commitTime := s.now
+	if s.injectsFault(15) {
+		if acknowledge(nil, api.Errorf(api.CodeOutcomeUnknown, "injected")); s.injectsFault(4) {
 			return
 		}
+		commitTime += time.Duration(s.random.IntN(500)) * time.Millisecond
 	}
-	s.deliveries = append(s.deliveries, func() {
+	s.deliverAt(commitTime, func() {
 		results, err := s.store.Append(s.t.Context(), appends...)
 		require.True(s.t, err == nil || model.IsConflict(err), err)
 		acknowledge(results, err)
@@ -122,13 +134,16 @@ func (s *simulation) readStream(request api.ReadStreamRequest) (api.StreamPage, 
 	return s.store.ReadStream(s.t.Context(), request)
 }
 
-func (s *simulation) stepNode(n *node) {
+func (s *simulation) planRound(n *node) []*scheduler.Decision {
 	s.foldLog(n.state, func(api.Event) {})
-	for _, decision := range n.planner.Plan(scheduler.Environment{
-		RealmTime: s.store.Now(), Monotonic: s.now,
-		Reader:       s.readStream,
+	return n.planner.Plan(scheduler.Environment{
+		RealmTime: s.store.Now(), Monotonic: s.now, Reader: s.readStream,
 		ReadTopology: func() (model.Topology, error) { return model.Topology{}, nil },
-	}) {
+	})
+}
+
+func (s *simulation) stepNode(n *node) {
+	for _, decision := range s.planRound(n) {
 		s.sendAppend(decision.Appends(), func(results []api.AppendResult, err error) { n.planner.Complete(decision, results, err, s.now) })
 	}
 }
