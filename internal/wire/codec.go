@@ -15,6 +15,16 @@ const (
 	MaxResponseBytes = 64 << 20
 )
 
+// bufferPool has a tier for every power of two. The default pool of gRPC has
+// none between 32 KiB and 1 MiB, so each pending page would hold 1 MiB.
+var bufferPool = func() mem.BufferPool {
+	var sizes []int
+	for size := 2 << 10; size <= MaxResponseBytes; size *= 2 {
+		sizes = append(sizes, size)
+	}
+	return mem.NewTieredBufferPool(sizes...)
+}()
+
 // Encoded is a message in protobuf wire format, which Codec passes through.
 type Encoded []byte
 
@@ -38,7 +48,7 @@ func (Codec) Name() string { return proto.Name }
 func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 	switch message := message.(type) {
 	case Encoded:
-		return mem.BufferSlice{mem.Copy(message, mem.DefaultBufferPool())}, nil
+		return mem.BufferSlice{mem.Copy(message, bufferPool)}, nil
 	case fastMarshaler:
 		buffer := allocateBuffer(message.SizeVT())
 		_, err := message.MarshalToSizedBufferVT(buffer.ReadOnlyData())
@@ -52,7 +62,7 @@ func allocateBuffer(size int) mem.Buffer {
 	if mem.IsBelowBufferPoolingThreshold(size) {
 		return make(mem.SliceBuffer, size)
 	}
-	return mem.NewBuffer(mem.DefaultBufferPool().Get(size), mem.DefaultBufferPool())
+	return mem.NewBuffer(bufferPool.Get(size), bufferPool)
 }
 
 // Unmarshal implements encoding.CodecV2.

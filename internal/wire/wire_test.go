@@ -126,6 +126,12 @@ func TestBatchOfTooManyMessagesIsRefusedBeforeDecoding(t *testing.T) {
 	require.Empty(t, batch.Requests)
 }
 
+func TestEncodedMessageHoldsAtMostTwiceItsSize(t *testing.T) {
+	for _, size := range []int{100, 1025, 33 << 10, 1<<20 + 1} {
+		require.LessOrEqual(t, cap(allocateBuffer(size).ReadOnlyData()), 2*size)
+	}
+}
+
 func TestTimeBoundsRoundUpToMicroseconds(t *testing.T) {
 	require.Equal(t, int64(2), *toTimeBound(time.Unix(0, 1001)))
 }
