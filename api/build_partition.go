@@ -99,7 +99,8 @@ type Taint struct {
 	State           TaintState `json:"state"`
 	PendingDelivery bool       `json:"pending_delivery,omitempty"`
 	// Partitions are those tainted in the realm of Partition, with the cascade.
-	// Other realms taint theirs when they mirror it. A list leaves them out.
+	// Other realms taint theirs when they mirror it; a dry run includes the local
+	// realm's. A list leaves them out.
 	Partitions []string  `json:"partitions"`
 	CreatedAt  time.Time `json:"created_at,omitzero"`
 }

@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -67,6 +68,9 @@ func (e *explanation) explainWant(want api.Want, depth int) (err error) {
 		blocker.Kind, blocker.Message = api.BlockerNoJob, want.Message
 	case want.State == api.WantFailed:
 		blocker.Kind, blocker.Message = api.BlockerFailure, want.Message
+		if want.RunID != "" {
+			blocker.Message += fmt.Sprintf("; see `realmlog run logs %s`", want.RunID)
+		}
 	case want.State.IsTerminal():
 		return nil
 	default:
@@ -77,12 +81,12 @@ func (e *explanation) explainWant(want api.Want, depth int) (err error) {
 }
 
 // addLastContact says, in a message about another realm's partition, how old the information is.
-func (e *explanation) addLastContact(message, name string) (string, error) {
+func (q *query) addLastContact(message, name string) (string, error) {
 	realm := partition.Realm(name)
-	if realm == e.config.Realm {
+	if realm == q.config.Realm {
 		return message, nil
 	}
-	status, err := e.config.Store.Status(e.ctx)
+	status, err := q.config.Store.Status(q.ctx)
 	for _, mirror := range status.Mirrors {
 		if mirror.Realm == realm && mirror.LastContact != nil {
 			return fmt.Sprintf("%s; %s was last heard from at %s", message, realm, mirror.LastContact.UTC().Format(time.RFC3339)), nil
@@ -137,7 +141,8 @@ func (e *explanation) classifyBlocker(name string, d diagnosis) (kind api.Blocke
 	case d.Head.State == api.PartitionBuilt:
 		return api.BlockerScheduler, "it is built, and the scheduler has not recorded that yet", nil
 	case d.Head.State == api.PartitionBuilding:
-		return api.BlockerRunning, fmt.Sprintf("run %s has been live since %s", d.Head.RunID, d.Head.Time.Format(time.RFC3339)), nil
+		run, _, err := describeRun(e.query, partition.Realm(name), d.Head.RunID)
+		return api.BlockerRunning, describeLiveRun(run), err
 	case d.Job == nil:
 		return api.BlockerNoJob, d.Failure, nil
 	case d.Failure != "":
@@ -156,6 +161,14 @@ func (e *explanation) classifyBlocker(name string, d diagnosis) (kind api.Blocke
 	})
 	kind, message = e.describeCapacity(name, kind, d.Job.Info)
 	return kind, message, err
+}
+
+func describeLiveRun(run api.Run) string {
+	if run.StartedAt.IsZero() {
+		return fmt.Sprintf("worker %s has not started run %s, which it was given at %s", run.Worker, run.ID, run.ScheduledAt.Format(time.RFC3339))
+	}
+	return fmt.Sprintf("run %s has been live on worker %s since %s, and last renewed its lease at %s",
+		run.ID, run.Worker, run.StartedAt.Format(time.RFC3339), cmp.Or(run.LastHeartbeatAt, run.StartedAt).Format(time.RFC3339))
 }
 
 func (e *explanation) describeCapacity(name string, kind api.BlockerKind, job api.JobInfo) (api.BlockerKind, string) {

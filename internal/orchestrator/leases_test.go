@@ -89,7 +89,7 @@ func TestRestartedWorkerGetsItsUnstartedRunAtOnce(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		site.applyJobs(newJob("a/{n}"))
 		site.startWorker("w", 1)()
-		site.createWant("site/a/1")
+		require.Contains(t, call(t, site.ExplainWant, api.GetRequest{ID: site.createWant("site/a/1")}).Blockers[0].Message, "worker w has not started")
 		site.startWorker("w", 1)
 		advanceTime(0)
 		require.Equal(t, []string{model.ReasonNotStarted, "live"}, site.readRuns().ListOutcomes())

@@ -2,8 +2,9 @@ package orchestrator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"slices"
+	"fmt"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
@@ -30,10 +31,8 @@ func (o *Orchestrator) GetPartition(ctx context.Context, request api.PartitionRe
 	if err == nil && result.RunID == "" {
 		result.Job, err = q.findJobName(request.Partition)
 	}
-	for _, consumerRealm := range slices.Compact([]string{realm, o.config.Realm}) {
-		if err == nil && result.State == api.PartitionBuilt {
-			result.Consumers, err = q.appendConsumers(result.Consumers, consumerRealm, result.RunID, api.MaxBuildListLimit)
-		}
+	if err == nil && result.State == api.PartitionBuilt {
+		result.Consumers, err = q.appendConsumers(nil, realm, result.RunID, api.MaxBuildListLimit)
 	}
 	return result, err
 }
@@ -49,15 +48,20 @@ func (q *query) findJobName(name string) (string, error) {
 	return job.Info.Name, nil
 }
 
-// appendConsumers appends the current instances of realm that were built from the run runID, up to a total of maxCount.
+// appendConsumers appends the current instances of realm and of the local realm
+// that were built from the run runID, up to a total of maxCount.
 func (q *query) appendConsumers(consumers []api.Instance, realm, runID string, maxCount int) ([]api.Instance, error) {
-	err := q.reader.VisitConsumers(realm, runID, 0, func(consumer api.Instance, _ api.Version) (bool, error) {
+	visit := func(consumer api.Instance, _ api.Version) (bool, error) {
 		head, err := q.reader.ReadPartition(consumer.Partition)
 		if head.IsInstance(consumer.RunID) && len(consumers) < maxCount {
 			consumers = append(consumers, consumer)
 		}
 		return len(consumers) < maxCount, err
-	})
+	}
+	err := q.reader.VisitConsumers(realm, runID, 0, visit)
+	if err == nil && realm != q.config.Realm {
+		err = q.reader.VisitConsumers(q.config.Realm, runID, 0, visit)
+	}
 	return consumers, err
 }
 
@@ -69,7 +73,8 @@ func (o *Orchestrator) GetOutput(ctx context.Context, request api.PartitionReque
 	q := o.newQuery(ctx)
 	head, err := q.reader.ReadPartition(request.Partition)
 	if err == nil && head.State != api.PartitionBuilt {
-		err = api.Errorf(api.CodeNotFound, "partition %q has no current output, because it is %s", request.Partition, head.State)
+		message, statusErr := q.addLastContact(fmt.Sprintf("partition %q has no current output, because it is %s", request.Partition, head.State), request.Partition)
+		err = cmp.Or[error](statusErr, api.Errorf(api.CodeNotFound, "%s", message))
 	}
 	content := api.OutputContent{Instance: api.Instance{Partition: request.Partition, RunID: head.RunID}}
 	if err != nil || head.Output == nil {

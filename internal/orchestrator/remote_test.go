@@ -124,6 +124,8 @@ func TestTaintCrossesRealmsAndReachesWhatWasPublishedMeanwhile(t *testing.T) {
 	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
 		hq.applyJobs(newJob("model"), newSiteJob("forecast/{n}", "@hq/model"), newJob("report/{n}", "@site/forecast/{n}"))
 		hq.build("hq/report/1")
+		require.Equal(t, []string{"site/forecast/1", "hq/report/1"}, call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "site/forecast/1", DryRun: true}).Partitions)
+		requireRefusal(t, hq.GetOutput, api.PartitionRequest{Partition: "site/forecast/2"}, api.CodeNotFound, "site has not been heard from")
 		isLinkUp.Store(false)
 		require.Equal(t, []string{"hq/model"}, call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/model"}).Partitions)
 		site.build("site/forecast/2")

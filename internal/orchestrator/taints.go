@@ -33,7 +33,7 @@ func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintR
 	return taint, describeReadBackError(id, err)
 }
 
-// previewCascade returns the built partitions among roots and those of realm that were built from them.
+// previewCascade returns the built partitions among roots and those of realm and of the local realm that were built from them.
 func (q *query) previewCascade(realm string, roots partition.Range) (names []string, err error) {
 	var frontier []api.Instance
 	for index := range roots.Len() {
