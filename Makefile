@@ -26,3 +26,8 @@ lint-python:
 	ruff check examples
 	ruff format --check examples
 	mypy --strict examples
+
+.PHONY: soak-simulation
+soak: soak-simulation
+soak-simulation:
+	go test -timeout 0 ./test/simulation -run RandomFaults -simulation.seed $$(date +%s)00000 -simulation.count $(or $(SEED_COUNT),10000)

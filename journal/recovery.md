@@ -39,6 +39,8 @@ overwrites committed entries. `docs/recovery.md` describes the protocol.
   voter. Two seeds in 6,000. Promotion now waits for the write.
 - After a restart, a removed node knew of its removal and stayed out, while the survivor had not committed it and needed
   that vote. Two seeds in 6,000. A node now commits a change that a peer reports and its own log has.
+- A leader reached only a follower with a full disk and one bridge node, whose leader lease blocked the connected majority.
+  One seed in 4,000. A leader that cannot commit now yields if a peer reaches voters that it does not.
 - A follower with a stalled disk accepted appends that it could never apply. It now refuses them.
 - A livelock in forwarding (`group-commit.md`).
 

@@ -87,6 +87,13 @@ func TestLeaderThatCannotSendLargeMessagesIsReplaced(t *testing.T) {
 	require.NoError(t, r.awaitOutcome(e, simulation.SmallMessageBytes))
 }
 
+func TestLeaderThatNeedsAStalledFollowerYieldsToAConnectedMajority(t *testing.T) {
+	r, a, b, c, d, e := foundFiveNodes(t)
+	b.SyncLatency = time.Hour
+	r.realm.Partition([]*simulation.Node{a, b}, []*simulation.Node{d, e})
+	r.commit(c)
+}
+
 func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
 	r, a, _, _, _, e := foundFiveNodes(t)
 	for _, node := range r.realm.Nodes {

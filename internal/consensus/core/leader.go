@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -107,7 +108,8 @@ func (c *Core) startTransfer(reason string, isEligible func(*peer, tracker.Progr
 }
 
 // checkDelivery ends the term of a leader whose heartbeats reach a majority but
-// whose entries do not. Slow disks do not count: followers report what they have received.
+// whose entries do not. Followers report what they have received, so slow disks
+// count only if another leader could use voters that this one cannot reach.
 func (c *Core) checkDelivery() {
 	commit := c.log.hardState.Commit
 	if commit == c.log.lastIndex() {
@@ -123,18 +125,35 @@ func (c *Core) checkDelivery() {
 	if c.now-c.leadership.lastCommit < deliveryTimeout+transferTime {
 		return
 	}
+	hasAlternative := c.isPartiallyPartitioned()
 	isReceiving := func(name string) bool {
 		follower := c.findPeer(name)
 		if follower == nil || !c.isReachable(name) {
 			return name == c.config.Node
 		}
-		return follower.answer.LastTerm == c.term() && follower.answer.LastIndex >= needed || follower.answer.InstallIndex != 0 ||
-			follower.flags.Has(wire.FlagBacklogged) || follower.answer.SyncLatency > probeInterval/2 ||
-			c.now-follower.lastLogChange < deliveryTimeout
+		answer := follower.answer
+		if answer.InstallIndex != 0 || follower.flags.Has(wire.FlagBacklogged) || answer.SyncLatency > probeInterval/2 {
+			return !hasAlternative
+		}
+		return answer.LastTerm == c.term() && answer.LastIndex >= needed || c.now-follower.lastLogChange < deliveryTimeout
 	}
 	if c.log.membership.HasMajority(c.isReachable) && !c.log.membership.HasMajority(isReceiving) {
-		c.config.Logger.Warn("stepping down: heartbeats reach a majority but entries do not; check the MTU of the network", "index", needed)
+		c.config.Logger.Warn("stepping down: a majority answers heartbeats but does not take entries; check the network and its MTU", "index", needed)
 		c.election.abstainUntil = c.now + abstentionPeriod
 		c.startRaft()
 	}
+}
+
+// isPartiallyPartitioned reports whether a peer reaches a voter that this node has not reached for a while.
+func (c *Core) isPartiallyPartitioned() bool {
+	for _, name := range c.listUnreachableVoters() {
+		isBridge := func(other *peer) bool {
+			return c.isReachable(other.name) && other.answerHeader.RealmID == c.state.RealmID && !slices.Contains(other.answer.Unreachable, name)
+		}
+		// The delay gives the peers time to notice a voter that is simply down.
+		if c.now-c.findPeer(name).lastAnswer > 2*contactTimeout && slices.ContainsFunc(c.peers, isBridge) {
+			return true
+		}
+	}
+	return false
 }

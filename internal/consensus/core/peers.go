@@ -152,6 +152,10 @@ func (c *Core) isReachable(name string) bool {
 	return name == c.config.Node
 }
 
+func (c *Core) listUnreachableVoters() []string {
+	return slices.DeleteFunc(c.state.Membership.Voters(), c.isReachable)
+}
+
 // isHealthy reports whether the node called name is reachable, confirmed and able to append.
 func (c *Core) isHealthy(name string) bool {
 	flags := c.computeFlags()

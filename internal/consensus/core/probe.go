@@ -64,6 +64,7 @@ func (c *Core) answerProbe(prober *peer, probe *wire.Probe) {
 		ProbeNonce: probe.Nonce, ProbeSentAt: probe.SentAt, Nonce: c.recovery.nonce, WallMicros: c.clock.wall.UnixMicro(),
 		RegisteredEpoch: durable.Epochs.Get(prober.id), Witnessed: prober.witnessed, Term: c.term(),
 		LastIndex: c.log.lastIndex(), LastTerm: c.log.termAt(c.log.lastIndex()), SyncLatency: c.estimateSyncLatency(),
+		Unreachable: c.listUnreachableVoters(),
 	}
 	if c.applier.install != nil {
 		answer.InstallIndex = c.applier.install.Index

@@ -47,6 +47,8 @@ type Answer struct {
 	// InstallIndex is the index of the snapshot that the node is installing.
 	InstallIndex uint64        `json:"install_index,omitempty"`
 	SyncLatency  time.Duration `json:"sync_latency"`
+	// Unreachable has the names of the voters that the node does not reach.
+	Unreachable []string `json:"unreachable,omitempty"`
 	// Membership is present if it is newer than the prober's.
 	Membership *Membership `json:"membership,omitempty"`
 	// Prepared and ConfiguredNames are set by a node without a realm: the realm
