@@ -50,6 +50,12 @@ func (g *Grant) UnmarshalText(text []byte) error {
 	if !slices.Contains([]Role{RoleRead, RoleAppend, RoleWorker, RoleAdmin}, Role(role)) || hasPrefix && prefix == "" {
 		return fmt.Errorf("grant %q must be ROLE or ROLE:STREAM_PREFIX, with the role read, append, worker or admin", text)
 	}
+	if hasPrefix {
+		realm, _ := api.SplitStream(prefix)
+		if api.ValidateRealm(realm) != nil || api.ValidateText("prefix", prefix, api.MaxStreamBytes) != nil || strings.HasSuffix(prefix, "*") {
+			return fmt.Errorf("the prefix of grant %q must be the start of a REALM/NAME stream, without wildcards", text)
+		}
+	}
 	*g = Grant{Role: Role(role), Prefix: prefix}
 	return nil
 }
@@ -75,12 +81,27 @@ func (p *Principal) Allows(role Role, prefix string) bool {
 	return false
 }
 
+// ListPrefixes returns the parts of the prefix scope for which the principal has
+// role, as sorted prefixes of which none starts with another.
+func (p *Principal) ListPrefixes(role Role, scope string) (prefixes []string) {
+	if p.Allows(role, scope) {
+		return []string{scope}
+	}
+	for _, grant := range p.Grants {
+		if grant.Role.includes(role) && strings.HasPrefix(grant.Prefix, scope) && !p.Allows(role, grant.Prefix[:len(grant.Prefix)-1]) {
+			prefixes = append(prefixes, grant.Prefix)
+		}
+	}
+	slices.Sort(prefixes)
+	return slices.Compact(prefixes)
+}
+
 // Require returns api.CodePermissionDenied unless Allows is true.
 func (p *Principal) Require(role Role, prefix string) error {
 	if p.Allows(role, prefix) {
 		return nil
 	}
-	return api.Errorf(api.CodePermissionDenied, "user %q lacks the grant %q", p.Name, Grant{Role: role, Prefix: prefix})
+	return api.Errorf(api.CodePermissionDenied, "user %q lacks the grant %.300q", p.Name, Grant{Role: role, Prefix: prefix})
 }
 
 type principalKey struct{}

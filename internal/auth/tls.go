@@ -24,6 +24,11 @@ func (a *Authority) ClientPortTLS() *tls.Config {
 	}
 }
 
+// HasHostName reports whether the node's current certificate is valid for the DNS name.
+func (a *Authority) HasHostName(name string) bool {
+	return a.config.TLS != nil && a.current.Load().keyPair.Leaf.VerifyHostname(name) == nil
+}
+
 // CertificateExpiry returns when the node's certificate expires, or the zero time without TLS.
 func (a *Authority) CertificateExpiry() time.Time {
 	if a.config.TLS == nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"go.yaml.in/yaml/v3"
@@ -49,6 +50,25 @@ func (f UsersFile) validate() error {
 		if f.FindUser(user.Name) != &f.Users[index] {
 			return fmt.Errorf("user %q appears twice", user.Name)
 		}
+		if err := user.validateHashes(); err != nil {
+			return err
+		}
+		if first := f.findMatch(func(other User) bool { return other.TokenSHA256 == user.TokenSHA256 }); user.TokenSHA256 != "" && first.Name != user.Name {
+			return fmt.Errorf("users %q and %q have the same token", first.Name, user.Name)
+		}
+	}
+	return nil
+}
+
+var tokenHashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+// validateHashes never quotes a value, which may be a secret that was pasted in place of its hash.
+func (u *User) validateHashes() error {
+	if u.TokenSHA256 != "" && !tokenHashPattern.MatchString(u.TokenSHA256) {
+		return fmt.Errorf("token_sha256 of user %q must be 64 lower-case hexadecimal digits", u.Name)
+	}
+	if _, err := bcrypt.Cost([]byte(u.PasswordBcrypt)); u.PasswordBcrypt != "" && err != nil {
+		return fmt.Errorf("password_bcrypt of user %q is not a bcrypt hash", u.Name)
 	}
 	return nil
 }
@@ -68,6 +88,13 @@ func (f UsersFile) Write(path string) error {
 // FindUser returns the entry with name, or nil.
 func (f UsersFile) FindUser(name string) *User {
 	return f.findMatch(func(user User) bool { return user.Name == name })
+}
+
+// RemoveUser removes the entry with name, and reports whether there was one.
+func (f *UsersFile) RemoveUser(name string) bool {
+	userCount := len(f.Users)
+	f.Users = slices.DeleteFunc(f.Users, func(user User) bool { return user.Name == name })
+	return len(f.Users) < userCount
 }
 
 func (f UsersFile) findMatch(matches func(User) bool) *User {
@@ -97,4 +124,9 @@ func (u *User) SetPassword(password string) error {
 	hash, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
 	u.PasswordBcrypt = string(hash)
 	return err
+}
+
+// WriteSecret replaces the file at path with a token or password, readable by its owner only.
+func WriteSecret(path, secret string) error {
+	return vfs.WriteFileAtomic(new(vfs.OS), path, []byte(secret+"\n"))
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/notify"
 )
@@ -39,6 +40,12 @@ type Host struct {
 	NodeCores int `json:"node_cores,omitempty"`
 	// SyncDelay is added to each of their fsyncs.
 	SyncDelay api.Duration `json:"sync_delay,omitempty"`
+	// TLS enables TLS and authentication, with a new certificate authority unless CertificateDirectory is set.
+	TLS bool `json:"tls,omitempty"`
+	// CertificateDirectory is a prepared directory of which every machine of the benchmark has a copy.
+	CertificateDirectory fleet.CertificateDirectory `json:"-"`
+	// Login authenticates at a running realm, unless TLS is set.
+	Login login.Settings `json:"-"`
 	// Executable is the realmlog binary that they run.
 	Executable string `json:"-"`
 	// Directory is where the fleet's own directory is created; empty selects the temporary directory.
@@ -53,8 +60,9 @@ type Host struct {
 // execute returns that failure instead of the errors that the cancellation causes.
 type run struct {
 	Host
-	ctx   context.Context
-	abort context.CancelCauseFunc
+	ctx         context.Context
+	abort       context.CancelCauseFunc
+	credentials login.Credentials
 
 	mutex    sync.Mutex
 	cleanups []func()
@@ -69,13 +77,33 @@ func execute[Result any](ctx context.Context, host Host, validate func() error, 
 	}
 	r := &run{Host: host}
 	r.ctx, r.abort = context.WithCancelCause(ctx)
-	result, err = measure(r)
+	if err = r.loadCredentials(); err == nil {
+		result, err = measure(r)
+	}
 	err = cmp.Or(context.Cause(r.ctx), err)
 	r.abort(nil)
 	for _, cleanup := range slices.Backward(r.cleanups) {
 		cleanup()
 	}
 	return result, err
+}
+
+func (r *run) loadCredentials() (err error) {
+	switch {
+	case !r.TLS && r.CertificateDirectory != "":
+		return errors.New("--cert-dir must be combined with --tls")
+	case r.TLS && r.CertificateDirectory == "":
+		directory, err := r.createFleetDirectory()
+		if err != nil {
+			return err
+		}
+		r.CertificateDirectory = fleet.CertificateDirectory(directory)
+		if err := r.CertificateDirectory.Prepare(); err != nil {
+			return err
+		}
+	}
+	r.credentials, err = login.Load(cmp.Or(r.CertificateDirectory.AdminLogin(), r.Login))
+	return err
 }
 
 func (r *run) addCleanup(cleanup func()) {
@@ -117,6 +145,7 @@ func (r *run) startPeriodicTask(interval time.Duration, task func(ctx context.Co
 // startFleet starts a fleet that ends with the run.
 func (r *run) startFleet(options fleet.Options) (local *fleet.Fleet, err error) {
 	options.Nodes, options.NodeCores, options.Executable = r.Nodes, r.NodeCores, r.Executable
+	options.CertificateDirectory = r.CertificateDirectory
 	if options.Directory, err = r.createFleetDirectory(); err != nil {
 		return nil, err
 	}

@@ -54,7 +54,7 @@ type HQNodeOptions struct {
 	Layout HQLayout
 	// NodeNumber selects this machine's entry of Layout.Hosts, from 1.
 	NodeNumber int
-	// Insecure listens on all interfaces without TLS. Otherwise the host must be a loopback address.
+	// Insecure listens on all interfaces without TLS. Otherwise the host must be a loopback address, or TLS must be set.
 	Insecure bool
 }
 
@@ -80,7 +80,7 @@ func (o HQNodeOptions) buildConfig() node.Config {
 		})
 	}
 	index, listenHost := o.NodeNumber-1, o.Layout.Hosts[o.NodeNumber-1]
-	if o.Insecure {
+	if isLoopback := listenHost == "localhost" || net.ParseIP(listenHost).IsLoopback(); o.Insecure || o.TLS && !isLoopback {
 		listenHost = ""
 	}
 	config.Listen = node.Listen{
@@ -132,7 +132,7 @@ func startHQNode(r *run, options HQNodeOptions) (*fleet.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	fleetOptions := fleet.Options{Executable: r.Executable, Directory: directory, HQNodeCores: options.HQNodeCores}
+	fleetOptions := fleet.Options{Executable: r.Executable, Directory: directory, HQNodeCores: options.HQNodeCores, CertificateDirectory: r.CertificateDirectory}
 	served, err := fleet.NewStandaloneNode(fleetOptions, options.buildConfig(), fmt.Sprintf("--insecure=%t", options.Insecure))
 	if err != nil {
 		return nil, err

@@ -69,7 +69,7 @@ type realm struct {
 }
 
 func (r *run) openClient(config client.Config) (*client.Client, error) {
-	opened, err := client.New(config)
+	opened, err := r.credentials.NewClient(config)
 	if err == nil {
 		r.addCleanup(func() { _ = opened.Close() })
 	}
@@ -136,7 +136,7 @@ func (r *realm) listLocalNodes() []*fleet.Node {
 func (r *realm) openDrivers(target Target, retryTimeout time.Duration) (drivers []load.Driver, err error) {
 	for range target.ClientCount {
 		if target.Interface == InterfaceHTTP {
-			driver := load.NewHTTPDriver(r.listURLsLeaderFirst())
+			driver := load.NewAuthenticatedHTTPDriver(r.listURLsLeaderFirst(), r.credentials)
 			r.addCleanup(func() { _ = driver.Close() })
 			drivers = append(drivers, driver)
 			continue
@@ -153,15 +153,13 @@ func (r *realm) openDrivers(target Target, retryTimeout time.Duration) (drivers 
 	return drivers, nil
 }
 
-func formatBaseURL(member api.Member) string { return "http://" + member.HTTPAddress }
-
 func (r *realm) listURLsLeaderFirst() (urls []string) {
 	for _, member := range r.members {
 		index := len(urls)
 		if member.Name == r.start.Leader {
 			index = 0
 		}
-		urls = slices.Insert(urls, index, formatBaseURL(member))
+		urls = slices.Insert(urls, index, r.credentials.FormatBaseURL(member.HTTPAddress))
 	}
 	return urls
 }

@@ -65,9 +65,7 @@ func readOwnCPUSeconds() float64 {
 	return usage.CPUSeconds
 }
 
-var metricsClient = &http.Client{Transport: &http.Transport{}}
-
-func scrapeProcessUsage(ctx context.Context, baseURL string) (Usage, error) {
+func scrapeProcessUsage(ctx context.Context, metricsClient *http.Client, baseURL string) (Usage, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/metrics", nil)
 	if err != nil {
 		return Usage{}, err
@@ -100,11 +98,13 @@ func (r *realm) listUsageSources() (sources []usageSource) {
 		sources = append(sources, func(context.Context) (Usage, error) { return readProcessUsage(node.PID()) })
 	}
 	if r.local == nil {
+		metricsClient := r.credentials.NewHTTPClient(&http.Transport{})
+		r.addCleanup(metricsClient.CloseIdleConnections)
 		for _, member := range r.members {
 			sources = append(sources, func(ctx context.Context) (Usage, error) {
 				ctx, cancel := context.WithTimeout(ctx, usageSampleInterval)
 				defer cancel()
-				return scrapeProcessUsage(ctx, formatBaseURL(member))
+				return scrapeProcessUsage(ctx, metricsClient, r.credentials.FormatBaseURL(member.HTTPAddress))
 			})
 		}
 	}

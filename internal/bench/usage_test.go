@@ -13,7 +13,7 @@ func TestUsageOfARemoteNodeComesFromItsProcessMetrics(t *testing.T) {
 	server := httptest.NewServer(promhttp.Handler())
 	defer server.Close()
 	earlierCPUSeconds := readOwnCPUSeconds()
-	usage, err := scrapeProcessUsage(t.Context(), server.URL)
+	usage, err := scrapeProcessUsage(t.Context(), server.Client(), server.URL)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, usage.CPUSeconds, earlierCPUSeconds)
 	require.Positive(t, usage.MaxRSSBytes)
@@ -21,6 +21,6 @@ func TestUsageOfARemoteNodeComesFromItsProcessMetrics(t *testing.T) {
 
 	withoutMetrics := httptest.NewServer(http.NotFoundHandler())
 	defer withoutMetrics.Close()
-	_, err = scrapeProcessUsage(t.Context(), withoutMetrics.URL)
+	_, err = scrapeProcessUsage(t.Context(), server.Client(), withoutMetrics.URL)
 	require.ErrorContains(t, err, "has no metric")
 }

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/pprof"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/bench"
 	"github.com/kolvana/realmlog/internal/bench/load"
+	"github.com/kolvana/realmlog/internal/fleet"
 )
 
 // benchMinHeapBytes is allocated but never touched. It makes the garbage
@@ -28,6 +31,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchFailoverCommand(),
 		newBenchRestartCommand(),
 		newBenchBuildsCommand(),
+		newBenchPrepareTLSCommand(),
 	)
 	command.PersistentFlags().Duration("timeout", 2*time.Hour, "time after which the benchmark fails")
 	command.PersistentFlags().String("cpu-profile", "", "`file` for a CPU profile of the load generator")
@@ -58,7 +62,10 @@ func newBenchmarkCommand[Result any](name, summary string, host *bench.Host, mea
 		// Events cannot be deleted, so REALMLOG_ENDPOINT alone must not direct a benchmark at a realm in use.
 		var endpoints []string
 		if command.Flags().Changed("endpoint") {
-			endpoints = readEndpoints(command)
+			endpoints, host.Login = readEndpoints(command), readLogin(command)
+		}
+		if (len(endpoints) > 0 || command.Flags().Changed("hq-hosts")) && host.TLS && host.CertificateDirectory == "" {
+			return errors.New("with --endpoint or --hq-hosts, --tls needs the --cert-dir of those nodes; for a deployed realm, pass --ca and credentials instead")
 		}
 		result, err := measure(ctx, endpoints)
 		if err != nil {
@@ -107,6 +114,8 @@ func addBenchHostFlags(flags *pflag.FlagSet, host *bench.Host) {
 	flags.IntVar(&host.NodeCores, "node-cores", 0, "GOMAXPROCS of a site node (default: by fleet size)")
 	addDurationFlag(flags, &host.SyncDelay, "sync-delay", 0, "delay added to each fsync of a site node")
 	flags.StringVar(&host.Directory, "data-dir", "", "directory in which the nodes get a new subdirectory (default: the temporary directory)")
+	flags.BoolVar(&host.TLS, "tls", false, "use TLS and authentication on every connection")
+	flags.StringVar((*string)(&host.CertificateDirectory), "cert-dir", "", "`directory` from 'bench prepare-tls' for --tls (default: a new one)")
 	flags.BoolVar(&host.KeepsData, "keep-data", false, "keep the nodes' data and logs")
 	flags.StringVar(&host.Executable, "node-binary", "", "realmlog binary that the nodes run (default: this one)")
 }
@@ -167,4 +176,15 @@ func newBenchRestartCommand() *cobra.Command {
 	command.Flags().Float64Var(&options.Rate, "rate", 750, "live appends per second")
 	addDurationFlag(command.Flags(), &options.Baseline, "baseline", 10*time.Second, "time under live load before the first restart")
 	return command
+}
+
+func newBenchPrepareTLSCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "prepare-tls DIRECTORY",
+		Short: "Create the --cert-dir that all machines of a benchmark with --tls need a copy of",
+		Args:  requireArgument("DIRECTORY"),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return fleet.CertificateDirectory(filepath.Clean(arguments[0])).Prepare()
+		},
+	}
 }

@@ -63,7 +63,7 @@ func (r resource[Item]) findRealm(command *cobra.Command, id string) (string, er
 	if realm := extractRealm(id); realm != "" || isRealmSelected(command) {
 		return realm, nil
 	}
-	endpointsByRealm, err := fetchFleetEndpoints(command.Context())
+	endpointsByRealm, err := fetchFleetEndpoints(command)
 	if err != nil {
 		return "", err
 	}

@@ -50,6 +50,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.WorkerSlots, "worker-slots", fleet.DefaultWorkerSlots, "concurrent runs per worker")
 	flags.BoolVar(&dev.runsDemo, "demo", false, "add sensor traffic and the greenhouse jobs")
 	flags.StringVar(&options.Directory, "data-dir", "", "directory of the fleet; an existing one resumes (default: a temporary directory, deleted on exit)")
+	flags.BoolVar(&options.TLS, "tls", false, "use TLS and authentication on every connection (default: as in the resumed fleet)")
 	flags.BoolVar(&options.ProxyPeers, "proxy-peers", false, "give each node and worker its own proxies, so that it can be isolated")
 	flags.DurationVar(&options.HeartbeatInterval, "heartbeat-interval", 5*time.Second, "interval of run heartbeats")
 	flags.DurationVar(&options.LeaseTimeout, "lease-timeout", 30*time.Second, "silence after which a run fails")
@@ -98,6 +99,9 @@ func (d *devFlags) resolveOptions(command *cobra.Command) (err error) {
 		if isResuming && !command.Flags().Changed(flagName) {
 			*value = savedValue
 		}
+	}
+	if !command.Flags().Changed("tls") {
+		options.TLS = fleet.HasCertificates(options.Directory)
 	}
 	adoptSaved("sites", &options.Sites, saved.Sites)
 	adoptSaved("nodes", &options.Nodes, saved.Nodes)
@@ -203,6 +207,10 @@ func writeFleetSummary(output io.Writer, local *fleet.Fleet, controlAddress stri
 	}
 	if len(realms) > maxListedRealms {
 		fmt.Fprintf(output, "and %d more sites\n", len(realms)-maxListedRealms)
+	}
+	if directory := local.Certificates(); directory != "" {
+		admin := directory.AdminLogin()
+		fmt.Fprintf(output, "\nCA: %s\nToken: %s\nConsole login: %s, with the password in %s\n", admin.CA, admin.TokenFile, fleet.AdminUser, directory.PasswordPath())
 	}
 	fmt.Fprintf(output, "\nControl API: http://%s/v1/fleet\nLogs: %s/logs\n\nIn another terminal:\n", controlAddress, local.Directory())
 	if controlAddress != fleet.DefaultControlAddress {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet"
 )
 
@@ -31,6 +32,7 @@ func addClientFlags(root *cobra.Command) {
 	flags.String("via", "", "`realm` of the local fleet to connect to (default: the realm that the command names, else hq)")
 	flags.Bool("no-discovery", os.Getenv("REALMLOG_NO_DISCOVERY") == "1", "use only the given endpoints, not the realm's other nodes (or REALMLOG_NO_DISCOVERY=1)")
 	flags.Bool("json", false, "print JSON")
+	addCredentialFlags(flags)
 }
 
 // readEndpoints returns the addresses in --endpoint or REALMLOG_ENDPOINT, if any.
@@ -56,7 +58,7 @@ func resolveEndpoints(command *cobra.Command, realm string) ([]string, error) {
 	case command.Flags().Changed("endpoint"):
 		return nil, errors.New("--endpoint is empty")
 	}
-	endpointsByRealm, err := fetchFleetEndpoints(command.Context())
+	endpointsByRealm, err := fetchFleetEndpoints(command)
 	if err != nil {
 		return nil, err
 	}
@@ -69,14 +71,19 @@ func resolveEndpoints(command *cobra.Command, realm string) ([]string, error) {
 	return endpointsByRealm[realm], nil
 }
 
-func fetchFleetEndpoints(ctx context.Context) (map[string][]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, fleetRequestTimeout)
+// fetchFleetEndpoints also makes the fleet's admin the default login of command.
+func fetchFleetEndpoints(command *cobra.Command) (map[string][]string, error) {
+	ctx, cancel := context.WithTimeout(command.Context(), fleetRequestTimeout)
 	defer cancel()
 	controlAddress := cmp.Or(os.Getenv("REALMLOG_CONTROL"), fleet.DefaultControlAddress)
 	description, err := fleet.NewControlClient(controlAddress).DescribeFleet(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("no --endpoint was given: %w", err)
 	}
+	if err := description.Certificates.CheckOwner(); err != nil {
+		return nil, err
+	}
+	setDefaultLogin(command, description.Certificates.AdminLogin())
 	endpointsByRealm := map[string][]string{}
 	for _, realm := range description.Realms {
 		for _, node := range realm.Nodes {
@@ -88,9 +95,17 @@ func fetchFleetEndpoints(ctx context.Context) (map[string][]string, error) {
 
 // newClient completes config from the flags of command. Every command creates its clients here.
 func newClient(command *cobra.Command, config client.Config) (*client.Client, error) {
+	return newClientWithLogin(command, config, readLogin(command))
+}
+
+func newClientWithLogin(command *cobra.Command, config client.Config, settings login.Settings) (*client.Client, error) {
+	credentials, err := login.Load(settings)
+	if err != nil {
+		return nil, err
+	}
 	noDiscovery, _ := command.Flags().GetBool("no-discovery")
 	config.DisableDiscovery = config.DisableDiscovery || noDiscovery
-	return client.New(config)
+	return credentials.NewClient(config)
 }
 
 // connectClient returns a client that has reached a node of resolveEndpoints.

@@ -99,7 +99,7 @@ func parsePastDays(firstDay string, dayCount int) (greenhouse.Period, error) {
 func runDemo(ctx context.Context, command *cobra.Command, local *fleet.Fleet) error {
 	clients := map[string]greenhouse.Client{}
 	for _, realm := range local.Realms() {
-		connection, err := newClient(command, client.Config{Endpoints: realm.Endpoints()})
+		connection, err := local.Credentials().NewClient(client.Config{Endpoints: realm.Endpoints()})
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/node"
 )
 
@@ -40,7 +41,7 @@ func newInitCommand() *cobra.Command {
 			})
 		},
 	}
-	command.Flags().StringVar(&configPath, "config", "", "a node's configuration `file`, whose members are the endpoints")
+	command.Flags().StringVar(&configPath, "config", "", "a node's configuration `file`, whose members are the endpoints and whose certificate is the default login")
 	return command
 }
 
@@ -53,6 +54,9 @@ func selectInitEndpoints(command *cobra.Command, configPath string) ([]string, e
 		return nil, errors.New("pass either --endpoint or --config")
 	}
 	config, err := node.LoadConfig(configPath)
+	if files := config.TLS; files != nil {
+		setDefaultLogin(command, login.Settings{CA: files.CA, Identity: login.Identity{Certificate: files.Certificate, Key: files.Key}})
+	}
 	endpoints = nil
 	for _, member := range config.Members {
 		endpoints = append(endpoints, member.GRPCAddress)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/notify"
 )
 
@@ -47,6 +48,7 @@ func newRestoreCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringSliceVar(&restore.mirrorEndpoints, "from-mirror", nil, "comma-separated `addresses` of nodes of the realm that has the mirror")
+	command.Flags().String("mirror-cert", "", "an admin's client certificate `file` for the realm of --from-mirror (default: the same login)")
 	command.Flags().BoolVar(&restore.isDryRun, "dry-run", false, "check the source and the nodes, show what would be restored, and change nothing")
 	addConfirmationFlag(command)
 	return command
@@ -123,7 +125,11 @@ func (r *restoration) uploadBackup(ctx context.Context, request api.RestoreReque
 }
 
 func (r *restoration) restoreFromMirror(ctx context.Context, state api.RestoreTarget) (api.Incarnation, error) {
-	source, err := newClient(r.command, client.Config{Endpoints: r.mirrorEndpoints})
+	settings := readLogin(r.command)
+	if certificate, _ := r.command.Flags().GetString("mirror-cert"); certificate != "" {
+		settings.Identity = login.Identity{Certificate: certificate}
+	}
+	source, err := newClientWithLogin(r.command, client.Config{Endpoints: r.mirrorEndpoints}, settings)
 	if err != nil {
 		return api.Incarnation{}, err
 	}

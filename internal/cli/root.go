@@ -46,6 +46,8 @@ func newRootCommand() *cobra.Command {
 		newStreamsCommand(),
 		newStatusCommand(),
 		newMemberCommand(),
+		newCertCommand(),
+		newUserCommand(),
 		newVerifyCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

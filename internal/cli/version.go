@@ -9,8 +9,14 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// readRelease returns the module version that the Go toolchain recorded in the binary.
+// release is set by `make dist`.
+var release string
+
+// readRelease returns release, or else the module version that the Go toolchain recorded in the binary.
 func readRelease() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -52,6 +53,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringSliceVar(&config.PassEnvironment, "pass-env", nil, "`name` of an environment variable that jobs inherit; repeatable")
 	flags.StringVar(&config.WorkDirectory, "work-dir", "", "`directory` for the files of live runs (default: the temporary directory)")
 	flags.StringVar(&config.OutputDirectory, "output-dir", "", "`directory` that keeps outputs above 16 MiB (default: outputs in --work-dir, else in ~/.local/state/realmlog)")
+	flags.String("job-cert", os.Getenv("REALMLOG_JOB_CERT"), "client certificate `file` with which jobs reach the store; its key has the extension .key ($REALMLOG_JOB_CERT)")
 	command.AddCommand(workerListing.newCommand(),
 		newWorkerDrainCommand("drain", "Give a worker no new runs; its live runs continue", false),
 		newWorkerDrainCommand("resume", "Give a drained worker runs again", true))
@@ -72,7 +74,12 @@ func runWorker(command *cobra.Command, config worker.Config) error {
 	defer store.Close()
 	config.Store, config.Endpoint = store, strings.Join(endpoints, ",")
 	config.OutputDirectory = cmp.Or(config.OutputDirectory, selectOutputDirectory(config.WorkDirectory))
-	config.PassEnvironment = append(config.PassEnvironment, "REALMLOG_NO_DISCOVERY")
+	jobCertificate, _ := command.Flags().GetString("job-cert")
+	loginVariables, err := exportJobLogin(readLogin(command), jobCertificate)
+	if err != nil {
+		return err
+	}
+	config.PassEnvironment = slices.Concat(config.PassEnvironment, loginVariables, []string{"REALMLOG_NO_DISCOVERY"})
 	return worker.Run(command.Context(), config)
 }
 

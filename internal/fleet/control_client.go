@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 )
 
@@ -17,7 +18,7 @@ type ControlClient struct {
 
 // NewControlClient returns a client for the control API at address, which is host:port.
 func NewControlClient(address string) *ControlClient {
-	return &ControlClient{address: address, httpClient: newDirectHTTPClient()}
+	return &ControlClient{address: address, httpClient: newDirectHTTPClient(login.Credentials{})}
 }
 
 // Call sends one control request, as CallJSON does.

@@ -6,6 +6,8 @@ type Description struct {
 	Ready  bool               `json:"ready"`
 	Realms []RealmDescription `json:"realms"`
 	Links  []LinkDescription  `json:"links"`
+	// Certificates is set if the fleet uses TLS.
+	Certificates CertificateDirectory `json:"cert_dir,omitempty"`
 }
 
 // RealmDescription lists the processes of a realm.
@@ -44,7 +46,7 @@ type LinkDescription struct {
 
 // Describe returns the current state of the fleet.
 func (f *Fleet) Describe() Description {
-	description := Description{Ready: f.isReady.Load(), Links: []LinkDescription{}}
+	description := Description{Ready: f.isReady.Load(), Links: []LinkDescription{}, Certificates: f.Certificates()}
 	for _, realm := range f.Realms() {
 		description.Realms = append(description.Realms, describeRealm(realm))
 		for _, uplink := range realm.uplinks {

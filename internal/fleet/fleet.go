@@ -54,7 +54,9 @@ func New(options Options) (*Fleet, error) {
 }
 
 func (f *Fleet) provision() (err error) {
-	f.provisioner = provisioner{options: &f.options, reserver: newPortReserver(), namedLinks: map[string]*linkproxy.Link{}}
+	if f.provisioner, err = newProvisioner(&f.options); err != nil {
+		return err
+	}
 	if f.provisioner.layout, err = readLayout(f.options.Directory); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/login"
 )
 
 // CallJSON sends requestBody as JSON and decodes the answer into responseBody;
@@ -53,6 +54,8 @@ type errorResponse struct {
 
 // newDirectHTTPClient returns a client that ignores proxy settings and keeps no
 // idle connections, which would cost a large fleet one open file per node.
-func newDirectHTTPClient() *http.Client {
-	return &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: requestTimeout}
+func newDirectHTTPClient(credentials login.Credentials) *http.Client {
+	client := credentials.NewHTTPClient(&http.Transport{DisableKeepAlives: true})
+	client.Timeout = requestTimeout
+	return client
 }

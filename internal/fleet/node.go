@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/internal/notify"
 )
@@ -32,6 +33,7 @@ type Node struct {
 	DataDirectory string
 	ConfigPath    string
 
+	credentials login.Credentials
 	httpClient  *http.Client
 	faultsMutex sync.Mutex
 	// faults has the request bodies to send, by path, after every start.
@@ -69,7 +71,7 @@ func (n *Node) startIfUsed() error {
 }
 
 // URL returns the URL of path on the node's HTTP port.
-func (n *Node) URL(path string) string { return "http://" + n.HTTPAddress + path }
+func (n *Node) URL(path string) string { return n.credentials.FormatBaseURL(n.HTTPAddress) + path }
 
 // FetchStatus asks the node for its status.
 func (n *Node) FetchStatus(ctx context.Context) (status api.Status, err error) {

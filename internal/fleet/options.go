@@ -59,6 +59,10 @@ type Options struct {
 	NodeCores, HQNodeCores int
 	// Environment has additional NAME=VALUE entries for all processes.
 	Environment []string
+	// TLS enables TLS and authentication, with a certificate authority below Directory.
+	TLS bool
+	// CertificateDirectory enables them with a prepared directory, which fleets on several machines can share.
+	CertificateDirectory CertificateDirectory
 	// ConfigureNode, if set, edits each node's configuration before it is written.
 	ConfigureNode func(config *node.Config)
 	// ExternalHQ are the link addresses of a headquarters outside the fleet. It requires HQNodes to be 0.

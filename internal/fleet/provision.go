@@ -14,16 +14,18 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/internal/node"
 )
 
 // Subdirectories of Options.Directory.
 const (
-	configDirectoryName = "config"
-	dataDirectoryName   = "data"
-	logDirectoryName    = "logs"
-	workDirectoryName   = "work"
+	configDirectoryName      = "config"
+	dataDirectoryName        = "data"
+	logDirectoryName         = "logs"
+	workDirectoryName        = "work"
+	certificateDirectoryName = "certs"
 )
 
 const workerCoreCount = 2
@@ -45,6 +47,8 @@ type provisioner struct {
 	options  *Options
 	layout   layout
 	reserver *portReserver
+	// credentials never change, so reading them needs no lock.
+	credentials login.Credentials
 	// namedLinks has the uplinks by site, the direct links by FROM:TO and the workers' links by worker.
 	namedLinks map[string]*linkproxy.Link
 	allLinks   []*linkproxy.Link
@@ -132,7 +136,14 @@ func NewStandaloneNode(options Options, config node.Config, serveFlag string) (*
 		return nil, err
 	}
 	config.DataDirectory = filepath.Join(options.Directory, dataDirectoryName, config.Node)
-	return (&provisioner{options: &options}).defineNode(config, cmp.Or(options.HQNodeCores, runtime.GOMAXPROCS(0)), serveFlag)
+	p, err := newProvisioner(&options)
+	if err != nil {
+		return nil, err
+	}
+	if err := options.CertificateDirectory.secureNode(&config); err != nil {
+		return nil, err
+	}
+	return p.defineNode(config, cmp.Or(options.HQNodeCores, runtime.GOMAXPROCS(0)), serveFlag)
 }
 
 func createSubdirectories(directory string) error {
@@ -158,7 +169,8 @@ func (p *provisioner) defineNode(config node.Config, coreCount int, serveFlag st
 		PeerAddress:   member.PeerAddress,
 		DataDirectory: config.DataDirectory,
 		ConfigPath:    configPath,
-		httpClient:    newDirectHTTPClient(),
+		httpClient:    newDirectHTTPClient(p.credentials),
+		credentials:   p.credentials,
 		faults:        map[string]any{},
 	}
 	// applyFaults fails only if the process exits, and its next start applies them.
@@ -188,6 +200,9 @@ func (p *provisioner) buildNodeConfig(realm *Realm, members []api.Member, index 
 		return config, err
 	}
 	if config.PeerRoutes, err = p.routePeers(realm, name, members); err != nil {
+		return config, err
+	}
+	if err := p.options.CertificateDirectory.secureNode(&config); err != nil {
 		return config, err
 	}
 	if p.options.ConfigureNode != nil {
@@ -242,6 +257,10 @@ func addRoutes(link *linkproxy.Link, nodeName string, targets []string) (address
 }
 
 func (p *provisioner) provisionWorkers(realm *Realm) (err error) {
+	credentialFlags, err := p.options.CertificateDirectory.secureWorkers(realm.Name)
+	if err != nil {
+		return err
+	}
 	for index := range p.options.Workers {
 		name := fmt.Sprintf("%s-worker-%d", realm.Name, index+1)
 		worker := &Worker{Process: p.defineProcess(realm.Name, name, workerCoreCount, "worker", "--name", name,
@@ -257,7 +276,7 @@ func (p *provisioner) provisionWorkers(realm *Realm) (err error) {
 				return err
 			}
 		}
-		worker.arguments = append(worker.arguments, "--endpoint", strings.Join(endpoints, ","))
+		worker.arguments = slices.Concat(worker.arguments, credentialFlags, []string{"--endpoint", strings.Join(endpoints, ",")})
 		realm.Workers = append(realm.Workers, worker)
 	}
 	return nil

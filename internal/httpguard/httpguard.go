@@ -21,6 +21,11 @@ import (
 // page that has pointed its own DNS record at this server, and whose requests
 // the browser therefore treats as same-origin.
 func Protect(next http.Handler, allowedHosts ...string) http.Handler {
+	return ProtectNames(next, func(string) bool { return false }, allowedHosts...)
+}
+
+// ProtectNames is Protect for a server whose names change: it also accepts those for which isOwnName is true.
+func ProtectNames(next http.Handler, isOwnName func(string) bool, allowedHosts ...string) http.Handler {
 	allowedNames := []string{"localhost"}
 	for _, host := range allowedHosts {
 		allowedNames = append(allowedNames, extractHostName(host))
@@ -28,7 +33,7 @@ func Protect(next http.Handler, allowedHosts ...string) http.Handler {
 	protection := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		name := extractHostName(request.Host)
-		if _, err := netip.ParseAddr(name); err != nil && !slices.Contains(allowedNames, name) {
+		if _, err := netip.ParseAddr(name); err != nil && !slices.Contains(allowedNames, name) && !isOwnName(name) {
 			writeRefusal(writer, fmt.Sprintf("Host header %.255q is not a name of this server; use its IP address or configured name", request.Host))
 			return
 		}

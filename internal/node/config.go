@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/shipping"
+	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/internal/yamlfile"
 )
 
@@ -32,6 +34,10 @@ type Config struct {
 	// Relays allows connected realms to read and append to third realms through this one.
 	Relays []Relay `yaml:"relays,omitempty"`
 	Builds Builds  `yaml:"builds,omitempty"`
+	// TLS enables TLS and authentication on every port.
+	TLS *auth.TLSFiles `yaml:"tls,omitempty"`
+	// UsersFile lists the clients and their grants. It requires TLS. Without it, only the realm's node certificates authenticate.
+	UsersFile string `yaml:"users_file,omitempty"`
 }
 
 // Listen has the addresses to bind. HTTP, GRPC and Peer default to the node's entry in Members.
@@ -65,10 +71,20 @@ func LoadConfig(path string) (config Config, err error) {
 	if err := config.validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	if !filepath.IsAbs(config.DataDirectory) {
-		config.DataDirectory = filepath.Join(filepath.Dir(path), config.DataDirectory)
-	}
+	config.resolvePaths(filepath.Dir(path))
 	return config, nil
+}
+
+func (c *Config) resolvePaths(directory string) {
+	paths := []*string{&c.DataDirectory, &c.UsersFile}
+	if c.TLS != nil {
+		paths = append(paths, &c.TLS.CA, &c.TLS.Certificate, &c.TLS.Key, &c.TLS.Revocations)
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
 }
 
 // LocalMember returns this node's entry in Members, or the zero Member.
@@ -77,6 +93,10 @@ func (c Config) LocalMember() api.Member {
 		return c.Members[index]
 	}
 	return api.Member{}
+}
+
+func (c Config) identity() transport.Identity {
+	return transport.Identity{Realm: c.Realm, Node: c.Node}
 }
 
 // resolveListen returns Listen with its defaults.
@@ -97,6 +117,16 @@ func (c Config) validate() error {
 	if c.DataDirectory == "" {
 		return errors.New("data_dir is required")
 	}
+	if c.TLS == nil && c.UsersFile != "" {
+		return errors.New("users_file requires tls, because tokens and passwords must not be sent in clear text")
+	}
+	if c.TLS != nil && (c.TLS.CA == "" || c.TLS.Certificate == "" || c.TLS.Key == "") {
+		return errors.New("tls needs ca, certificate and key")
+	}
+	return c.validateMembers()
+}
+
+func (c Config) validateMembers() error {
 	seen := map[string]bool{}
 	for _, member := range c.Members {
 		if err := certs.ValidateName(member.Name); err != nil {

@@ -11,7 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/orchestrator"
+	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/internal/server/service"
 	"github.com/kolvana/realmlog/internal/shipping"
 	"github.com/kolvana/realmlog/internal/store"
@@ -34,36 +36,42 @@ type node struct {
 	options     Options
 	environment environment
 	listeners   listeners
+	authority   *auth.Authority
 
 	peers, links *transport.Endpoint
 	store        *store.Store
 	shipper      *shipping.Shipper
 	service      *service.Service
-	maintenance  api.Maintenance
 	orchestrator *orchestrator.Orchestrator
+	// The APIs serve only backend, builds and maintenance, which authorize each call.
+	backend     service.Backend
+	builds      api.Builds
+	maintenance api.Maintenance
 }
 
 // Run serves until ctx is done, and then transfers leadership before it stops.
 // It returns the error of the first component that fails.
 func Run(ctx context.Context, config Config, options Options) (err error) {
 	n := &node{config: config, options: options}
-	if n.listeners, err = openListeners(config.resolveListen(), options.Insecure); err != nil {
+	if n.authority, err = auth.Open(auth.Config{Local: config.identity(), TLS: config.TLS, UsersFile: config.UsersFile}); err != nil {
+		return err
+	}
+	if n.listeners, err = openListeners(config.resolveListen(), options.Insecure || config.TLS != nil); err != nil {
 		return err
 	}
 	defer n.listeners.close()
 	if err := n.openComponents(); err != nil {
 		return err
 	}
-	slog.Info("node started", "release", options.Release,
+	slog.Info("node started", "release", options.Release, "tls", config.TLS != nil,
 		"http_address", n.listeners.http.Addr().String(), "grpc_address", n.listeners.grpc.Addr().String())
 	return n.runComponents(ctx)
 }
 
 func (n *node) openComponents() (err error) {
 	config := n.config
-	identity := transport.Identity{Realm: config.Realm, Node: config.Node}
-	n.peers = &transport.Endpoint{Local: identity}
-	n.links = &transport.Endpoint{Local: identity, AcceptsOtherRealms: true}
+	n.peers = &transport.Endpoint{Local: config.identity(), Security: n.authority.NodeSecurity()}
+	n.links = &transport.Endpoint{Local: config.identity(), Security: n.authority.NodeSecurity(), AcceptsOtherRealms: true}
 	peers := routedNetwork{Network: n.peers, routes: config.PeerRoutes}
 	n.store, err = store.Open(store.Config{
 		FS: &n.environment.disk, Directory: config.DataDirectory, Now: n.environment.now,
@@ -76,12 +84,12 @@ func (n *node) openComponents() (err error) {
 		Realm: config.Realm, Node: config.Node, Store: n.store, Peers: peers, Links: n.links,
 		FS: &n.environment.disk, Directory: config.DataDirectory,
 		AcceptsLinks: n.listeners.link != nil, Uplinks: config.Uplinks, Relays: config.Relays,
+		AuthorizeForwarded: access.AuthorizeForwarded,
 	})
 	if err != nil {
 		return errors.Join(err, n.store.Close())
 	}
 	n.service = service.New(service.Config{Store: n.store, Consensus: n.store.Consensus(), Shipper: n.shipper, Release: n.options.Release})
-	n.maintenance = service.NewMaintenance(n.store, n.shipper)
 	n.orchestrator = orchestrator.New(orchestrator.Config{
 		Store: n.service, Realm: config.Realm, Node: config.Node,
 		Leadership: n.readLeadership, Now: n.store.Consensus().Now,
@@ -89,6 +97,7 @@ func (n *node) openComponents() (err error) {
 		TrustedRealms: config.Builds.TrustedRealms,
 		FS:            &n.environment.disk, Directory: filepath.Join(config.DataDirectory, "builds"),
 	})
+	n.connectAPIs()
 	return nil
 }
 
@@ -99,7 +108,7 @@ func (n *node) readLeadership() (isLeader bool, changed <-chan struct{}) {
 
 func (n *node) listComponents() []func(context.Context) error {
 	components := []func(context.Context) error{
-		n.store.Run, n.shipper.Run, n.orchestrator.Run, n.serveGRPC, n.serveHTTP,
+		n.authority.Run, n.store.Run, n.shipper.Run, n.orchestrator.Run, n.serveGRPC, n.serveHTTP,
 		func(ctx context.Context) error { return n.peers.Serve(ctx, n.listeners.peer) },
 	}
 	if n.listeners.link != nil {

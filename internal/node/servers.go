@@ -2,13 +2,19 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
+	"log"
+	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/internal/httpguard"
+	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
 	"github.com/kolvana/realmlog/internal/server/httpapi"
+	"github.com/kolvana/realmlog/internal/server/service"
 )
 
 const (
@@ -16,8 +22,15 @@ const (
 	httpIdleTimeout   = 5 * time.Minute
 )
 
+func (n *node) connectAPIs() {
+	n.backend, n.builds, n.maintenance = n.service, n.orchestrator, service.NewMaintenance(n.store, n.shipper)
+	if n.authority.RequiresCredentials() {
+		n.backend, n.builds, n.maintenance = access.NewBackend(n.backend), access.NewBuilds(n.builds, n.config.Realm), access.NewMaintenance(n.maintenance)
+	}
+}
+
 func (n *node) serveGRPC(ctx context.Context) error {
-	server := grpcapi.NewServer(grpcapi.Config{Backend: n.service, Builds: n.orchestrator, Maintenance: n.maintenance})
+	server := grpcapi.NewServer(grpcapi.Config{Backend: n.backend, Builds: n.builds, Maintenance: n.maintenance}, access.NewServerOptions(n.authority)...)
 	context.AfterFunc(ctx, server.Stop)
 	return server.Serve(n.listeners.grpc)
 }
@@ -27,13 +40,30 @@ func (n *node) serveHTTP(ctx context.Context) error {
 	if n.options.FaultInjection {
 		n.environment.addDebugRoutes(routes)
 	}
-	handler := httpapi.NewHandler(httpapi.Config{Backend: n.service, Builds: n.orchestrator, Maintenance: n.maintenance, Routes: routes})
+	handler := httpapi.NewHandler(httpapi.Config{Backend: n.backend, Builds: n.builds, Maintenance: n.maintenance, Routes: routes})
+	listener := n.listeners.http
+	if tlsConfig := n.authority.ClientPortTLS(); tlsConfig != nil {
+		listener, handler = tls.NewListener(listener, tlsConfig), access.AuthenticateHTTP(n.authority, handler)
+	}
 	server := &http.Server{
-		Handler:           httpguard.Protect(handler, n.config.LocalMember().HTTPAddress),
+		Handler:           httpguard.ProtectNames(handler, n.authority.HasHostName, n.config.LocalMember().HTTPAddress),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
+		ErrorLog:          log.New(httpErrorWriter{}, "", 0),
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	return server.Serve(n.listeners.http)
+	return server.Serve(listener)
+}
+
+// httpErrorWriter logs the messages of net/http. Anyone on the network can fail a handshake, so those are debug messages.
+type httpErrorWriter struct{}
+
+func (httpErrorWriter) Write(line []byte) (int, error) {
+	if message := strings.TrimSpace(string(line)); strings.HasPrefix(message, "http: TLS handshake error") {
+		slog.Debug(message)
+	} else {
+		slog.Warn(message)
+	}
+	return len(line), nil
 }

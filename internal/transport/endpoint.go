@@ -66,6 +66,7 @@ func (e *Endpoint) Dial(ctx context.Context, address string, expected Identity, 
 	}
 	if err != nil {
 		_ = socket.Close()
+		logHandshakeFailure("outbound", address, err)
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	return conn, nil
@@ -104,7 +105,7 @@ func (e *Endpoint) serveSocket(ctx context.Context, socket net.Conn) {
 		defer conn.Close()
 	}
 	if err != nil {
-		slog.Debug("handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err)
+		logHandshakeFailure("inbound", socket.RemoteAddr().String(), err)
 		return
 	}
 	_ = socket.SetDeadline(time.Time{})

@@ -17,7 +17,7 @@ func (f *Fleet) NewNodeClient(nodeName string) *client.Client {
 }
 
 func (f *Fleet) openClient(config client.Config) *client.Client {
-	opened, err := client.New(config)
+	opened, err := f.Credentials().NewClient(config)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = opened.Close() })
 	return opened

@@ -44,7 +44,9 @@ func RunCommand(t testing.TB, arguments ...string) CommandResult {
 // RunCommand runs a client command against the nodes of realm.
 func (f *Fleet) RunCommand(realm string, arguments ...string) CommandResult {
 	f.t.Helper()
-	return RunCommand(f.t, slices.Concat([]string{"--endpoint=" + strings.Join(f.Realm(realm).Endpoints(), ",")}, arguments)...)
+	admin := f.Certificates().AdminLogin()
+	flags := []string{"--endpoint=" + strings.Join(f.Realm(realm).Endpoints(), ","), "--ca=" + admin.CA, "--token-file=" + admin.TokenFile}
+	return RunCommand(f.t, slices.Concat(flags, arguments)...)
 }
 
 // BackgroundCommand is a realmlog command that runs until it exits or its test ends.

@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 )
 
@@ -31,6 +32,8 @@ const (
 	DefaultValidity = 5 * 365 * 24 * time.Hour
 	caValidity      = 4 * DefaultValidity
 )
+
+var dnsNamePattern = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
 
 // Files are the paths of a certificate and its private key.
 type Files struct {
@@ -104,8 +107,10 @@ func (i *Issuer) Issue(subject Subject, hosts []string, validity time.Duration) 
 	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
-		} else {
+		} else if dnsNamePattern.MatchString(host) {
 			template.DNSNames = append(template.DNSNames, host)
+		} else {
+			return Files{}, fmt.Errorf("host %q must be a DNS name or an IP address, without a port", host)
 		}
 	}
 	certificate, key, err := i.signNewKey(template, validity)

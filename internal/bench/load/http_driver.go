@@ -17,6 +17,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/login"
 )
 
 const httpAnswerTimeout = 30 * time.Second
@@ -32,8 +33,13 @@ type HTTPDriver struct {
 
 // NewHTTPDriver returns a driver that starts with the first of baseURLs.
 func NewHTTPDriver(baseURLs []string) *HTTPDriver {
+	return NewAuthenticatedHTTPDriver(baseURLs, login.Credentials{})
+}
+
+// NewAuthenticatedHTTPDriver is NewHTTPDriver with credentials.
+func NewAuthenticatedHTTPDriver(baseURLs []string, credentials login.Credentials) *HTTPDriver {
 	transport := &http.Transport{MaxIdleConnsPerHost: maxOpenLoopAppends, ResponseHeaderTimeout: httpAnswerTimeout, DisableCompression: true}
-	return &HTTPDriver{client: &http.Client{Transport: transport}, baseURLs: baseURLs}
+	return &HTTPDriver{client: credentials.NewHTTPClient(transport), baseURLs: baseURLs}
 }
 
 // Close closes the idle connections.

@@ -1,0 +1,107 @@
+package access
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+// workerEventTypes has what a worker appends, by stream kind.
+var workerEventTypes = map[model.Kind][]string{
+	model.KindWorker:    {model.TypeWorkerRegistered, model.TypeWorkerStopped},
+	model.KindRun:       {model.TypeRunStarted, model.TypeRunHeartbeat, model.TypeRunSucceeded, model.TypeRunFailed, model.TypeRunCanceled},
+	model.KindPartition: {model.TypePartitionBuilt, model.TypePartitionFailed, model.TypePartitionReleased},
+	model.KindOutput:    {model.TypeOutputChunk},
+	model.KindLog:       {model.TypeLogChunk},
+	model.KindConsumer:  {model.TypeInstanceConsumed},
+}
+
+// buildInfix follows the realm in the name of every build stream.
+var buildInfix = model.StreamPrefix("")
+
+func isBuildStream(stream string) bool {
+	realm, _ := api.SplitStream(stream)
+	return strings.HasPrefix(stream[len(realm):], buildInfix)
+}
+
+// AuthorizeForwarded refuses an append from sourceRealm that names a build stream.
+// A realm requests builds in its own log, which the owner reads from its mirror.
+func AuthorizeForwarded(sourceRealm string, appends []api.StreamAppend) error {
+	for _, part := range appends {
+		if isBuildStream(part.Stream) {
+			return api.Errorf(api.CodePermissionDenied, "realm %q cannot append to %q: only the owner writes its build streams", sourceRealm, part.Stream)
+		}
+	}
+	return nil
+}
+
+func (b backend) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
+	principal := auth.PrincipalFrom(ctx)
+	if err := authorizeAppend(principal, appends); err != nil {
+		return nil, err
+	}
+	results, err := b.inner.Append(ctx, appends...)
+	return results, redactConflict(principal, err)
+}
+
+func (b backend) AppendAsync(ctx context.Context, appends []api.StreamAppend, done api.AppendCallback) {
+	principal := auth.PrincipalFrom(ctx)
+	switch err := authorizeAppend(principal, appends); {
+	case err != nil:
+		done(nil, err)
+	case principal.Allows(auth.RoleRead, ""):
+		b.inner.AppendAsync(ctx, appends, done)
+	default:
+		b.inner.AppendAsync(ctx, appends, func(results []api.AppendResult, err error) { done(results, redactConflict(principal, err)) })
+	}
+}
+
+// authorizeAppend treats a condition as a read, because its result has the
+// stream's version. An append of conditions alone also counts as a write.
+func authorizeAppend(principal *auth.Principal, appends []api.StreamAppend) (err error) {
+	hasEvents := slices.ContainsFunc(appends, func(part api.StreamAppend) bool { return len(part.Events) > 0 })
+	for _, part := range appends {
+		isCondition := len(part.Events) == 0
+		if isCondition {
+			err = principal.Require(auth.RoleRead, part.Stream)
+		}
+		if err == nil && (!isCondition || !hasEvents) {
+			err = principal.Require(selectWriteRole(part), part.Stream)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func selectWriteRole(part api.StreamAppend) auth.Role {
+	if !isBuildStream(part.Stream) {
+		return auth.RoleAppend
+	}
+	kind, _ := model.SplitStream(part.Stream)
+	for _, event := range part.Events {
+		if !slices.Contains(workerEventTypes[kind], event.Type) || event.Seal && kind != model.KindRun {
+			return auth.RoleAdmin
+		}
+	}
+	return auth.RoleWorker
+}
+
+// redactConflict removes what err says about the stored events of a stream that principal cannot read.
+func redactConflict(principal *auth.Principal, err error) error {
+	if err == nil {
+		return nil
+	}
+	conflict := api.AsError(err, api.CodeInternal)
+	if conflict.Stream == "" || principal.Allows(auth.RoleRead, conflict.Stream) {
+		return err
+	}
+	redacted := api.Errorf(conflict.Code, "the append conflicts with stream %q; user %q needs a read grant for the details", conflict.Stream, principal.Name)
+	redacted.Stream = conflict.Stream
+	return redacted
+}

@@ -1,0 +1,80 @@
+package access
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth"
+)
+
+func (b backend) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	return callUnlessDenied(ctx, b.inner.ReadStream, request, requireGrant(ctx, auth.RoleRead, request.Stream))
+}
+
+// ReadEvents omits the events that the principal cannot read. Cursors are the same for every principal.
+func (b backend) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	principal := auth.PrincipalFrom(ctx)
+	if principal.Allows(auth.RoleRead, "") {
+		return b.inner.ReadEvents(ctx, request)
+	}
+	scope := request.Filter.StreamPrefix
+	if request.Realm != "" && !strings.HasPrefix(scope, request.Realm+"/") {
+		scope = request.Realm + "/"
+	}
+	prefixes := principal.ListPrefixes(auth.RoleRead, scope)
+	if len(prefixes) == 0 {
+		return api.EventPage{}, principal.Require(auth.RoleRead, scope)
+	}
+	// A narrower filter lets the store skip unrelated history.
+	if common := findCommonPrefix(prefixes[0], prefixes[len(prefixes)-1]); strings.HasPrefix(common, request.Filter.StreamPrefix) {
+		request.Filter.StreamPrefix = common
+	}
+	page, err := b.inner.ReadEvents(ctx, request)
+	page.Events = slices.DeleteFunc(slices.Clone(page.Events), func(event api.Event) bool { return !principal.Allows(auth.RoleRead, event.Stream) })
+	return page, err
+}
+
+// findCommonPrefix never ends inside a UTF-8 sequence.
+func findCommonPrefix(first, second string) string {
+	for index, character := range first {
+		if !strings.HasPrefix(second[index:], string(character)) {
+			return first[:index]
+		}
+	}
+	return first
+}
+
+// ListStreams lists each readable prefix in turn. Filtering one list could
+// produce an empty page, which has no last name to continue after.
+func (b backend) ListStreams(ctx context.Context, request api.ListStreamsRequest) (list api.StreamList, err error) {
+	principal := auth.PrincipalFrom(ctx)
+	if principal.Allows(auth.RoleRead, request.Prefix) {
+		return b.inner.ListStreams(ctx, request)
+	}
+	prefixes := principal.ListPrefixes(auth.RoleRead, request.Prefix)
+	if len(prefixes) == 0 {
+		return list, principal.Require(auth.RoleRead, request.Prefix)
+	}
+	if request.Limit, err = api.ResolvePageLimit(request.Limit); err != nil {
+		return list, err
+	}
+	list.Streams = []api.StreamInfo{}
+	for _, request.Prefix = range prefixes {
+		if request.Limit == 0 {
+			return list, nil
+		}
+		part, err := b.inner.ListStreams(ctx, request)
+		if api.CodeOf(err) == api.CodeUnknownRealm {
+			continue
+		}
+		list.Streams = append(list.Streams, part.Streams...)
+		if err != nil || !part.End {
+			return list, err
+		}
+		request.Limit -= len(part.Streams)
+	}
+	list.End = true
+	return list, nil
+}
