@@ -1,0 +1,216 @@
+package checker
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+func TestHistoryWithEveryPermittedAnomalyPasses(t *testing.T) {
+	h := newTestHistory()
+	h.addUnstoredAppend(nil, newPart(streamA, 7, "a1")).Append.Results = []api.AppendResult{
+		{Stream: streamA, FirstVersion: 1, LastVersion: 1, Position: 4, Duplicate: true},
+	}
+	h.addUnstoredAppend(newVersionError(1), newPart(streamA, 0, "late"))
+	h.addUnstoredAppend(&api.Error{Code: api.CodeEventIDConflict}, newPart(streamA, 1, "new", "a1"))
+	h.addUnstoredAppend(&api.Error{Code: api.CodeOutcomeUnknown}, newPart(streamA, 1, "lost"))
+	h.addAppend(newPart(streamA, 1, "delayed"), newPart(streamB, api.StreamExists)).replaceAnswer(api.CodeOutcomeUnknown)
+	h.addRead(site, streamA, 2)
+	h.addRead(site, streamA, 3)
+	h.addRead(site, streamA, 0).Read.Stale = true
+	h.addRead(hq, streamA, 1)
+	h.addReplay(hq, Replay{Origin: site, End: true}, 1, 2, 3)
+	h.addReplay(hq, Replay{After: 1}, 2)
+	h.addReplay(site, Replay{Origin: site, Types: []string{"type-b0"}, Cursor: 5, End: true}, 3)
+	h.addAppend(newPart(streamB, 0, "forwarded")).Realm = hq
+	h.storeRun("1", "p", "w", typeRunScheduled, typeRunFailed)
+	h.storeRun("2", "p", "w", typeRunScheduled, typeRunStarted, typeRunHeartbeat, typeRunSucceeded)
+	h.manifest.LoadEnd = time.Hour
+	h.manifest.Faults = []Fault{
+		{RealmWithoutMajority: site, Start: time.Minute, End: time.Hour}, {RealmWithoutMajority: hq, End: time.Hour},
+		{BlockedLink: Link{site, hq}, End: 5 * time.Second},
+	}
+	report := h.checkHistory(t)
+	require.NoError(t, report.Err())
+	require.Equal(t, 5, report.Counts[countAcknowledgedEvents])
+}
+
+func TestManyConcurrentOperationsAreDecided(t *testing.T) {
+	h := newTestHistory()
+	for index := range 20 {
+		h.addAppend(newPart(streamA, api.AnyVersion, fmt.Sprint(index))).replaceAnswer(api.CodeOutcomeUnknown)
+	}
+	for range 70 {
+		h.addRead(site, streamB, 1).Return = time.Hour
+	}
+	h.addRead(site, streamA, 2)
+	require.NoError(t, h.checkHistory(t).Err())
+}
+
+func TestTruncatedHistoryIsAnError(t *testing.T) {
+	writer, err := NewWriter(t.TempDir())
+	require.NoError(t, err)
+	h := newTestHistory()
+	h.writeOrigin(writer, site)
+	require.NoError(t, writer.Close(h.manifest))
+	require.NoError(t, os.Truncate(buildSectionPath(writer.Directory, site, SectionOperations), 100))
+	_, err = Check(writer.Directory, DefaultLimits)
+	require.ErrorContains(t, err, "site.operations")
+}
+
+var nextPart = newPart(streamA, api.AnyVersion, "a2")
+
+// badHistories has, by promise, changes that must each be reported as a violation of it.
+var badHistories = map[Promise]map[string]func(h *testHistory){
+	PromiseDurability: {
+		"lost event":     func(h *testHistory) { h.events = h.events[:3] },
+		"changed data":   func(h *testHistory) { h.events[3].Data = []byte("1") },
+		"other position": func(h *testHistory) { h.addAppend(nextPart).Append.Results[0].Position++ },
+		"lost want":      func(h *testHistory) { h.addOperation(Operation{Realm: site, WantID: "w"}) },
+	},
+	PromiseRefusal: {
+		"refused append is stored": func(h *testHistory) { h.addAppend(nextPart).replaceAnswer(api.CodeUnavailable) },
+		"refused want is stored": func(h *testHistory) {
+			h.addOperation(Operation{Realm: site, WantID: "w", Error: &api.Error{Code: api.CodeUnavailable}})
+			h.storeEvent("site/build/want/w", api.NewEvent{}).EndsAppend = true
+		},
+	},
+	PromiseNoPhantom: {
+		"event in a used group":    func(h *testHistory) { h.storeEvent(streamA, api.NewEvent{ID: "x"}).EndsAppend = true },
+		"event in an unused group": func(h *testHistory) { h.storeEvent("site/scope/2/a", api.NewEvent{ID: "x"}).EndsAppend = true },
+	},
+	PromiseNoDuplicate: {"retry is stored again": func(h *testHistory) { h.addAppend(newPart(streamA, api.AnyVersion, "a1")) }},
+	PromiseGapless: {
+		"version":  func(h *testHistory) { h.events[3].Version++ },
+		"position": func(h *testHistory) { h.events[3].Position++ },
+	},
+	PromiseSeal: {"event after a seal": func(h *testHistory) { h.events[1].Seal = true }},
+	PromiseAtomicity: {
+		"half of an append is stored": func(h *testHistory) {
+			h.addAppend(nextPart, newPart(streamB, 0, "b1")).replaceAnswer(api.CodeOutcomeUnknown)
+			h.events, h.events[4].EndsAppend = h.events[:5], true
+		},
+		"log ends within an append":           func(h *testHistory) { h.events[3].EndsAppend = false },
+		"replay ends within an append":        func(h *testHistory) { h.addReplay(hq, Replay{Origin: site, End: true}, 1, 2) },
+		"merged replay ends within an append": func(h *testHistory) { h.addReplay(hq, Replay{End: true}, 1, 2) },
+		"merged order splits an append": func(h *testHistory) {
+			h.alterOrder = func(events []api.Event) []api.Event { return slices.Concat(events[:2], events[4:], events[2:4]) }
+		},
+	},
+	PromiseLinearizability: {
+		"stale read":                func(h *testHistory) { h.addRead(site, streamA, 1) },
+		"stale replay":              func(h *testHistory) { h.addReplay(site, Replay{Origin: site, End: true}, 1, 2, 3) },
+		"wrong version accepted":    func(h *testHistory) { h.addAppend(newPart(streamA, 0, "a2")) },
+		"false condition accepted":  func(h *testHistory) { h.addAppend(nextPart, newPart(streamB, api.NoStream)) },
+		"stale version conflict":    func(h *testHistory) { h.addUnstoredAppend(newVersionError(0), newPart(streamA, 1, "a2")) },
+		"version checked before ID": func(h *testHistory) { h.addUnstoredAppend(newVersionError(1), newPart(streamA, 0, "a1")) },
+		"false ID conflict": func(h *testHistory) {
+			h.addUnstoredAppend(&api.Error{Code: api.CodeEventIDConflict}, newPart(streamA, 0, "a1"))
+		},
+		"false seal": func(h *testHistory) {
+			h.addUnstoredAppend(&api.Error{Code: api.CodeStreamSealed, Stream: streamA}, nextPart)
+		},
+		"first attempt is a duplicate": func(h *testHistory) { h.addAppend(nextPart).Append.Results[0].Duplicate = true },
+		"read precedes its append": func(h *testHistory) {
+			read := h.addRead(site, streamA, 2)
+			read.Call, read.Return = 0, 1
+		},
+		"later append has an earlier position": func(h *testHistory) {
+			first, second := h.addAppend(nextPart), h.addAppend(newPart("site/scope/2/a", api.AnyVersion, "x"))
+			first.Call, first.Return, h.operations[2], h.operations[3] = second.Return+1, second.Return+2, second, first
+		},
+	},
+	PromiseOneOrder: {
+		"changed event": func(h *testHistory) { h.addRead(site, streamA, 2).Read.Spans[0].Checksum++ },
+		"reordered":     func(h *testHistory) { slices.Reverse(h.addRead(site, streamA, 2).Read.Spans) },
+		"missed match":  func(h *testHistory) { h.addReplay(site, Replay{Origin: site, StreamPrefix: streamA}, 4) },
+	},
+	PromiseRemotePrefix: {
+		"gap":               func(h *testHistory) { h.addReplay(hq, Replay{Origin: site}, 1, 4) },
+		"uncommitted event": func(h *testHistory) { h.addRead(hq, streamA, 2).Read.LastVersion++ },
+	},
+	PromiseMonotonicReads: {
+		"stream shrinks":    func(h *testHistory) { h.addRead(hq, streamA, 2); h.addRead(hq, streamA, 1) },
+		"half of an append": func(h *testHistory) { h.addRead(hq, streamA, 1); h.addRead(hq, streamB, 0) },
+		"merged order shrinks": func(h *testHistory) {
+			h.addReplay(hq, Replay{}, 1, 2, 3)
+			h.addReplay(hq, Replay{End: true}, 1)
+		},
+	},
+	PromiseMergedOrder: {
+		"repeated event": func(h *testHistory) {
+			h.alterOrder = func(events []api.Event) []api.Event { return append(events, events[3]) }
+		},
+		"node has other cursors": func(h *testHistory) {
+			h.alterFinalReplay = func(events []api.Event) []api.Event { return slices.Concat(events[4:], events[:4]) }
+		},
+	},
+	PromiseSubscription: {
+		"gap":    func(h *testHistory) { h.addReplay(site, Replay{Origin: site, Subscription: true}, 1, 3) },
+		"repeat": func(h *testHistory) { h.addReplay(hq, Replay{After: 2, Subscription: true}, 2, 3) },
+	},
+	PromiseDelivery: {
+		"mirror stops early": func(h *testHistory) {
+			h.alterOrder = func(events []api.Event) []api.Event { return slices.Delete(events, 3, 4) }
+		},
+		"node stops early": func(h *testHistory) { h.alterFinalReplay = func(events []api.Event) []api.Event { return events[:3] } },
+	},
+	PromiseCommitTime: {
+		"decreases": func(h *testHistory) { h.events[3].Time = h.manifest.Start },
+		"ahead":     func(h *testHistory) { h.events[3].Time = h.manifest.Start.Add(time.Hour) },
+		"behind":    func(h *testHistory) { h.manifest.Start = h.manifest.Start.Add(time.Hour) },
+	},
+	PromiseAvailability: {
+		"no acknowledgement after an outage": func(h *testHistory) {
+			h.manifest.LoadEnd = time.Hour
+			h.manifest.Faults = []Fault{{RealmWithoutMajority: site, End: 58 * time.Minute}, {RealmWithoutMajority: hq, End: time.Hour}}
+		},
+		"no append at all": func(h *testHistory) { h.events, h.operations = h.events[:1], nil },
+	},
+	PromiseOwnership: {
+		"acknowledged across a cut": func(h *testHistory) {
+			h.addAppend(nextPart).Realm = hq
+			h.manifest.Faults = []Fault{{BlockedLink: Link{site, hq}, End: time.Minute}}
+		},
+		"foreign stream": func(h *testHistory) { h.storeEvent("other/a", api.NewEvent{}).EndsAppend = true },
+	},
+	PromiseErrorCodes: {"internal error": func(h *testHistory) { h.addUnstoredAppend(&api.Error{Code: api.CodeInternal}, nextPart) }},
+	PromiseOneLiveRun: {
+		"one partition": func(h *testHistory) { h.storeOverlappingRuns("p", "other") },
+		"one want":      func(h *testHistory) { h.storeOverlappingRuns("other", "w") },
+	},
+	PromiseOneRunOutcome: {
+		"no terminal event":       func(h *testHistory) { h.storeRun("1", "p", "w", typeRunScheduled, typeRunStarted) },
+		"two terminal events":     func(h *testHistory) { h.storeRun("1", "p", "w", typeRunScheduled, typeRunFailed, typeRunCanceled) },
+		"success without a start": func(h *testHistory) { h.storeRun("1", "p", "w", typeRunScheduled, typeRunSucceeded) },
+		"no seal": func(h *testHistory) {
+			h.storeRun("1", "p", "w", typeRunScheduled, typeRunFailed)
+			h.events[5].Seal = false
+		},
+	},
+}
+
+// storeOverlappingRuns adds a run of partition for wantID while a run of p for w is live. Both end.
+func (h *testHistory) storeOverlappingRuns(partition, wantID string) {
+	h.storeRun("1", "p", "w", typeRunScheduled)
+	h.storeRun("2", partition, wantID, typeRunScheduled, typeRunFailed)
+	h.storeRun("1", "p", "w", typeRunFailed)
+}
+
+func TestEveryCheckFailsOnABadHistory(t *testing.T) {
+	for promise, changes := range badHistories {
+		for name, change := range changes {
+			t.Run(fmt.Sprint(promise, "/", name), func(t *testing.T) {
+				h := newTestHistory()
+				change(h)
+				require.Contains(t, h.checkHistory(t).Violations, promise)
+			})
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package checker
+
+import (
+	"encoding/json"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+const (
+	site, hq         = "site", "hq"
+	streamA, streamB = "site/scope/1/a", "site/scope/1/b"
+)
+
+// testHistory builds the history of one site whose log is mirrored at hq. Its
+// methods add right answers, one per second, which a test then makes wrong.
+type testHistory struct {
+	manifest   Manifest
+	events     []api.Event
+	operations []*Operation
+	// alterOrder edits the final merged order of hq, and alterFinalReplay what the node of hq returns.
+	alterOrder, alterFinalReplay func([]api.Event) []api.Event
+}
+
+// newTestHistory returns a history whose site has the events a0, b0 (one append) and a1 at positions 2 to 4.
+func newTestHistory() *testHistory {
+	keepEvents := func(events []api.Event) []api.Event { return events }
+	h := &testHistory{alterOrder: keepEvents, alterFinalReplay: keepEvents, manifest: Manifest{
+		Scope: "scope", Start: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), LoadEnd: time.Minute, Links: []Link{{site, hq}},
+		Realms: []Realm{{Name: site, Nodes: []string{site}}, {Name: hq, Nodes: []string{hq}, Mirrors: []string{site}}},
+	}}
+	h.storeEvent("site/$realm", api.NewEvent{ID: "created"}).EndsAppend = true
+	h.addAppend(newPart(streamA, api.NoStream, "a0"), newPart(streamB, api.AnyVersion, "b0"))
+	h.addAppend(newPart(streamA, 0, "a1"))
+	return h
+}
+
+func newPart(stream string, expectedVersion api.Version, ids ...string) api.StreamAppend {
+	part := api.StreamAppend{Stream: stream, ExpectedVersion: expectedVersion}
+	for _, id := range ids {
+		part.Events = append(part.Events, api.NewEvent{ID: id, Type: "type-" + id})
+	}
+	return part
+}
+
+func (h *testHistory) listStream(stream string) (events []api.Event) {
+	for _, event := range h.events {
+		if event.Stream == stream {
+			events = append(events, event)
+		}
+	}
+	return events
+}
+
+func (h *testHistory) storeEvent(stream string, content api.NewEvent) *api.Event {
+	h.events = append(h.events, api.Event{
+		NewEvent: content, Stream: stream, Version: api.Version(len(h.listStream(stream))), Position: api.Position(len(h.events) + 1),
+		Time: h.manifest.Start.Add(time.Duration(len(h.operations)) * time.Second),
+	})
+	return &h.events[len(h.events)-1]
+}
+
+// storeRun adds events to a run. A terminal event seals the stream.
+func (h *testHistory) storeRun(runID, partition, wantID string, eventTypes ...string) {
+	data, _ := json.Marshal(ScheduledRun{Partition: "site/scope/" + partition, WantIDs: []string{wantID}})
+	for _, eventType := range eventTypes {
+		content := api.NewEvent{ID: eventType, Type: eventType, Data: data, Seal: runTransitions[eventType] == nil}
+		h.storeEvent("site/build/run/"+runID, content).EndsAppend = true
+	}
+}
+
+func (h *testHistory) addOperation(operation Operation) *Operation {
+	operation.ID = uint64(len(h.operations) + 1)
+	operation.Call = time.Duration(operation.ID) * time.Second
+	operation.Return = operation.Call + time.Millisecond
+	h.operations = append(h.operations, &operation)
+	return &operation
+}
+
+// addUnstoredAppend adds an append that wrote nothing and was answered with failure.
+func (h *testHistory) addUnstoredAppend(failure *api.Error, parts ...api.StreamAppend) *Operation {
+	owner, _ := api.SplitStream(parts[0].Stream)
+	return h.addOperation(Operation{Realm: owner, Group: path.Dir(parts[0].Stream), Append: &Append{Streams: SummarizeAppends(parts)}, Error: failure})
+}
+
+func (h *testHistory) addAppend(parts ...api.StreamAppend) *Operation {
+	operation := h.addUnstoredAppend(nil, parts...)
+	for _, part := range parts {
+		result := api.AppendResult{Stream: part.Stream, FirstVersion: api.Version(len(h.listStream(part.Stream)))}
+		result.LastVersion = result.FirstVersion + api.Version(len(part.Events)) - 1
+		for _, content := range part.Events {
+			content.Metadata = EncodeMetadata(operation.ID)
+			result.Position = h.storeEvent(part.Stream, content).Position
+		}
+		operation.Append.Results = append(operation.Append.Results, result)
+	}
+	h.events[len(h.events)-1].EndsAppend = true
+	return operation
+}
+
+func (o *Operation) replaceAnswer(code api.Code) {
+	o.Error, o.Append.Results = &api.Error{Code: code}, nil
+}
+
+func newVersionError(currentVersion api.Version) *api.Error {
+	return &api.Error{Code: api.CodeWrongExpectedVersion, Stream: streamA, CurrentVersion: &currentVersion}
+}
+
+// addRead adds a read in realm that sees the first eventCount events of stream.
+func (h *testHistory) addRead(realm, stream string, eventCount int) *Operation {
+	read := &Read{Stream: stream, Limit: 100, LastVersion: api.Version(eventCount - 1), Spans: AppendSpans(nil, h.listStream(stream)[:eventCount]...)}
+	return h.addOperation(Operation{Realm: realm, Group: path.Dir(stream), Read: read})
+}
+
+// addReplay adds a page with the site's events at positions, which are also their cursors in both merged orders.
+func (h *testHistory) addReplay(realm string, replay Replay, positions ...int) {
+	for _, position := range positions {
+		replay.Spans = AppendSpans(replay.Spans, assignCursors(h.events)[position-1])
+		replay.Cursor = max(replay.Cursor, api.Cursor(position))
+	}
+	h.addOperation(Operation{Realm: realm, Replay: &replay})
+}
+
+func assignCursors(events []api.Event) (numbered []api.Event) {
+	for index, event := range events {
+		event.Cursor = api.Cursor(index + 1)
+		numbered = append(numbered, event)
+	}
+	return numbered
+}
+
+// checkHistory gives hq one event of its own, which is last in its merged order.
+func (h *testHistory) checkHistory(t *testing.T) *Report {
+	writer, err := NewWriter(t.TempDir())
+	require.NoError(t, err)
+	headquarters := &testHistory{manifest: h.manifest}
+	headquarters.addAppend(newPart("hq/scope/1/a", api.NoStream, "h0"))
+	h.writeOrigin(writer, site)
+	headquarters.writeOrigin(writer, hq)
+	writeMergedOrder(writer, site, h.events, h.events)
+	order := h.alterOrder(append(assignCursors(h.events), headquarters.events...))
+	writeMergedOrder(writer, hq, order, h.alterFinalReplay(assignCursors(order)))
+	require.NoError(t, writer.Close(h.manifest))
+	report, err := Check(writer.Directory, DefaultLimits)
+	require.NoError(t, err)
+	return report
+}
+
+func (h *testHistory) writeOrigin(writer *Writer, origin string) {
+	for index := range h.events {
+		writer.Write(origin, SectionLog, SummarizeLogEvent(&h.events[index]))
+	}
+	for _, operation := range h.operations {
+		if operation.Replay != nil && operation.Replay.Origin == "" {
+			writer.Write(operation.Realm, SectionMerged, operation)
+		} else {
+			writer.Write(origin, SectionOperations, operation)
+		}
+	}
+}
+
+func writeMergedOrder(writer *Writer, realm string, order, finalReplay []api.Event) {
+	for _, span := range AppendSpans(nil, assignCursors(order)...) {
+		writer.Write(realm, SectionOrder, span)
+	}
+	replay := &Replay{FinalNode: realm, Cursor: api.Cursor(len(finalReplay)), Spans: AppendSpans(nil, assignCursors(finalReplay)...)}
+	writer.Write(realm, SectionMerged, Operation{Realm: realm, Call: time.Hour, Return: time.Hour, Replay: replay})
+}
