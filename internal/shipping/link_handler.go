@@ -20,8 +20,8 @@ import (
 const (
 	// Each batch of a live tail costs a sync on every receiving node. The log of an
 	// accepting realm goes to the whole fleet, so it is batched for longer.
-	uploadTailDelay   = 80 * time.Millisecond
-	downloadTailDelay = 200 * time.Millisecond
+	uploadTailDelay   = 120 * time.Millisecond
+	downloadTailDelay = 250 * time.Millisecond
 	// relayedContactResolution limits what the contact times of idle relayed origins cost on a link.
 	relayedContactResolution = 15 * time.Second
 	generationCheckInterval  = time.Second

@@ -12,7 +12,7 @@ import (
 )
 
 // minProposalInterval bounds the Raft entries that one node's watermarks add.
-const minProposalInterval = 25 * time.Millisecond
+const minProposalInterval = 35 * time.Millisecond
 
 // proposeWatermarks commits, one batch at a time, the watermarks of the origins that this node is the proposer of.
 func (s *Shipper) proposeWatermarks(ctx context.Context) {
