@@ -71,10 +71,12 @@ func (r resource[Item]) findRealm(command *cobra.Command, id string) (string, er
 	var group errgroup.Group
 	for index, realm := range realms {
 		group.Go(func() error {
-			err := withClient(command, realm, func(ctx context.Context, builds *client.Client) error {
-				_, err := r.get(builds, ctx, api.GetRequest{ID: realm + "/" + id})
+			builds, err := newClient(command, client.Config{Endpoints: endpointsByRealm[realm]})
+			if err != nil {
 				return err
-			})
+			}
+			defer builds.Close()
+			_, err = r.get(builds, command.Context(), api.GetRequest{ID: realm + "/" + id})
 			if api.CodeOf(err) == api.CodeNotFound {
 				realms[index], err = "", nil
 			}
