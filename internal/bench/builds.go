@@ -133,6 +133,7 @@ func (b *buildsBenchmark) openRealms(options BuildsOptions) error {
 func (b *buildsBenchmark) startRealms(options BuildsOptions) error {
 	local, err := b.startFleet(fleet.Options{
 		Shape:             fleet.Shape{Sites: options.Sites, HQNodes: options.HQNodes, Workers: options.WorkerCount},
+		OmitsHQWorkers:    true,
 		WorkerSlots:       (options.RunCount+options.WorkerCount-1)/options.WorkerCount + options.FreeSlots,
 		HeartbeatInterval: time.Duration(options.HeartbeatInterval),
 		LeaseTimeout:      time.Duration(options.LeaseTimeout),

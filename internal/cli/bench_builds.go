@@ -30,7 +30,7 @@ func newBenchBuildsCommand() (command *cobra.Command) {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the times of wants and uplink cuts")
 	flags.IntVar(&options.Sites, "sites", 1, "count of sites")
 	flags.IntVar(&options.HQNodes, "hq-nodes", 5, "nodes of headquarters; 0 starts none")
-	flags.IntVar(&options.WorkerCount, "workers", 20, "worker processes per realm")
+	flags.IntVar(&options.WorkerCount, "workers", 20, "worker processes per site")
 	flags.IntVar(&options.RunCount, "runs", 200, "runs per site that stay live throughout")
 	flags.IntVar(&options.FreeSlots, "free-slots", 10, "slots per worker beyond its share of --runs")
 	addDurationFlag(flags, &options.HeartbeatInterval, "heartbeat-interval", 5*time.Second, "interval of run heartbeats")

@@ -45,6 +45,8 @@ type Options struct {
 	WorkerSlots       int
 	HeartbeatInterval time.Duration
 	LeaseTimeout      time.Duration
+	// OmitsHQWorkers applies Shape.Workers to the sites only.
+	OmitsHQWorkers bool
 	// ProxyPeers gives each node and worker proxies of its own, so that it can
 	// be separated from its peers, its realm or the uplink.
 	ProxyPeers bool

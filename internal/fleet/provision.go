@@ -257,6 +257,9 @@ func addRoutes(link *linkproxy.Link, nodeName string, targets []string) (address
 }
 
 func (p *provisioner) provisionWorkers(realm *Realm) (err error) {
+	if realm.Name == HQ && p.options.OmitsHQWorkers {
+		return nil
+	}
 	credentialFlags, err := p.options.CertificateDirectory.secureWorkers(realm.Name)
 	if err != nil {
 		return err
