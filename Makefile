@@ -8,11 +8,23 @@ build:
 .PHONY: test
 test:
 	go test -timeout 60m $(TEST_FLAGS) ./...
+	go test -C benchmarks/peers $(TEST_FLAGS) ./...
 
+MODULES := . $(dir $(wildcard benchmarks/*/go.mod experiments/*/go.mod))
 .PHONY: lint
 lint:
-	go vet ./...
-	$(GOLANGCI_LINT) run ./...
+	for module in $(MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) run ./...) || exit 1; done
+
+# Compares realmlog with NATS JetStream and etcd. PEERS_FLAGS=--help lists the flags.
+.PHONY: bench-peers build-peers
+bench-peers: build-peers
+	@.tools/peers/bench-peers $(PEERS_FLAGS)
+build-peers: build .tools/peers/nats-server .tools/peers/etcd
+	CGO_ENABLED=0 go build -C benchmarks/peers -o ../../.tools/peers/bench-peers .
+.tools/peers/nats-server: SERVER_PACKAGE := github.com/nats-io/nats-server/v2
+.tools/peers/etcd: SERVER_PACKAGE := go.etcd.io/etcd/server/v3
+.tools/peers/nats-server .tools/peers/etcd: benchmarks/peers/servers.mod
+	CGO_ENABLED=0 GOWORK=off go build -C benchmarks/peers -modfile servers.mod -o ../../$@ $(SERVER_PACKAGE)
 
 # Runs the fault suite with new seeds. `go doc ./test/fault` describes SOAK_FLAGS.
 SOAK_FLAGS ?= -count 5 -duration 2m

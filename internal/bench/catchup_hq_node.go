@@ -115,10 +115,10 @@ func ServeHQNode(ctx context.Context, options HQNodeOptions) (HQNodeResult, erro
 		if result.WasKilled, err = waitForHQFault(r, options); err == nil && !result.WasKilled {
 			<-r.ctx.Done()
 		}
-		usage, _ := readProcessUsage(served.PID())
+		usage, _ := ReadProcessUsage(served.PID())
 		result.CPUSeconds, result.PeakRSSBytes = usage.CPUSeconds, readPeakRSSBytes(served.PID())
 		served.Kill()
-		result.DiskBytes = sumFileSizes(served.DataDirectory)
+		result.DiskBytes = SumFileSizes(served.DataDirectory)
 		return result, err
 	})
 	if ctx.Err() != nil && result.Node != "" {

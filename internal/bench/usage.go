@@ -36,7 +36,8 @@ func (u *Usage) add(other Usage) {
 // usageSource returns the cumulative CPU time and the current memory and open files of one process.
 type usageSource func(ctx context.Context) (Usage, error)
 
-func readProcessUsage(pid int) (Usage, error) {
+// ReadProcessUsage returns the cumulative CPU time and the current memory and open files of process pid.
+func ReadProcessUsage(pid int) (Usage, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return Usage{}, err
@@ -61,7 +62,7 @@ func readPeakRSSBytes(pid int) uint64 {
 
 // readOwnCPUSeconds returns the CPU time of the load generator, including any link proxies.
 func readOwnCPUSeconds() float64 {
-	usage, _ := readProcessUsage(os.Getpid())
+	usage, _ := ReadProcessUsage(os.Getpid())
 	return usage.CPUSeconds
 }
 
@@ -95,7 +96,7 @@ func scrapeProcessUsage(ctx context.Context, metricsClient *http.Client, baseURL
 // listUsageSources reads /proc for the nodes that the run started, and /metrics for others.
 func (r *realm) listUsageSources() (sources []usageSource) {
 	for _, node := range r.listLocalNodes() {
-		sources = append(sources, func(context.Context) (Usage, error) { return readProcessUsage(node.PID()) })
+		sources = append(sources, func(context.Context) (Usage, error) { return ReadProcessUsage(node.PID()) })
 	}
 	if r.local == nil {
 		metricsClient := r.credentials.NewHTTPClient(&http.Transport{})
@@ -158,14 +159,14 @@ func (r *realm) measureDisk(eventCount uint64) *DiskUsage {
 	var totalBytes, storeBytes int64
 	nodeCount := int64(len(r.local.Nodes))
 	for _, node := range r.local.Nodes {
-		totalBytes += sumFileSizes(node.DataDirectory) / nodeCount
-		storeBytes += sumFileSizes(filepath.Join(node.DataDirectory, "store")) / nodeCount
+		totalBytes += SumFileSizes(node.DataDirectory) / nodeCount
+		storeBytes += SumFileSizes(filepath.Join(node.DataDirectory, "store")) / nodeCount
 	}
 	return &DiskUsage{BytesPerNode: totalBytes, BytesPerEvent: divide(totalBytes, eventCount), StoreBytesPerEvent: divide(storeBytes, eventCount)}
 }
 
-// sumFileSizes skips files that the running node deletes meanwhile.
-func sumFileSizes(directory string) (byteCount int64) {
+// SumFileSizes returns the bytes under directory. It skips files that a running node deletes meanwhile.
+func SumFileSizes(directory string) (byteCount int64) {
 	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() {
 			byteCount += info.Size()

@@ -46,6 +46,12 @@ type Process struct {
 	isRetired  bool
 }
 
+// NewProcess defines a process of another program, outside any fleet. The
+// NAME=VALUE entries of environment are added to the inherited ones.
+func NewProcess(name, logPath, executable string, arguments, environment []string) *Process {
+	return &Process{Name: name, LogPath: logPath, executable: executable, arguments: arguments, environment: append(ListInheritedEnvironment(), environment...)}
+}
+
 // processRun is one operating system process. Process.mutex guards its flags.
 type processRun struct {
 	process *os.Process
