@@ -20,13 +20,7 @@ func TestRetryIsADuplicateAfterAMillionEventsAndARestartOfAllNodes(t *testing.T)
 	request := newAppendOfIDs("hq/orders", api.AnyVersion, "first")
 	original := realm.requireAppend(request)
 	const laterEventCount = 1_000_000
-	ids := make([]string, 2000)
-	for firstNumber := 0; firstNumber < laterEventCount; firstNumber += len(ids) {
-		for index := range ids {
-			ids[index] = fmt.Sprint(firstNumber + index)
-		}
-		realm.requireAppend(newAppendOfIDs("hq/orders", api.AnyVersion, ids...))
-	}
+	realm.appendSmallEvents("hq/orders", laterEventCount)
 	realm.Restart(realm.ListNodeNames(fleet.HQ)...)
 	realm.requireDuplicateOnEveryNode(request, original)
 	require.EqualValues(t, laterEventCount, requireAnswer(t, realm.store.ReadStream, api.ReadStreamRequest{Stream: "hq/orders"}).LastVersion)

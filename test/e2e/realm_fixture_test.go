@@ -1,17 +1,23 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
-	"strings"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/test/checker"
+	"github.com/kolvana/realmlog/test/checker/traffic"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -22,7 +28,7 @@ const compactionMebibytes = 100
 type realmFixture struct {
 	*harness.Fleet
 	t     *testing.T
-	store api.Store
+	store *client.Client
 }
 
 func startRealm(t *testing.T, options harness.Options) realmFixture {
@@ -77,10 +83,10 @@ func (f realmFixture) requireAppend(request api.StreamAppend) api.AppendResult {
 func (f realmFixture) requireDuplicateOnEveryNode(request api.StreamAppend, original api.AppendResult) {
 	f.t.Helper()
 	original.Duplicate = true
-	for _, node := range append(f.ListFollowers(fleet.HQ), f.WaitForLeader(fleet.HQ)) {
-		results, err := appendUntilAnswered(f.t.Context(), f.NewNodeClient(node.Name), request)
-		require.NoError(f.t, err, "node %s", node.Name)
-		require.Equal(f.t, []api.AppendResult{original}, results, "node %s", node.Name)
+	for _, name := range f.listNamesFromLeader() {
+		results, err := appendUntilAnswered(f.t.Context(), f.NewNodeClient(name), request)
+		require.NoError(f.t, err, "node %s", name)
+		require.Equal(f.t, []api.AppendResult{original}, results, "node %s", name)
 	}
 }
 
@@ -94,6 +100,18 @@ func listEventIDs(events []api.Event) (ids []string) {
 		ids = append(ids, event.ID)
 	}
 	return ids
+}
+
+// appendSmallEvents appends eventCount events, a multiple of 2,000, whose IDs are their numbers.
+func (f realmFixture) appendSmallEvents(stream string, eventCount int) {
+	f.t.Helper()
+	ids := make([]string, 2000)
+	for firstNumber := 0; firstNumber < eventCount; firstNumber += len(ids) {
+		for index := range ids {
+			ids[index] = fmt.Sprint(firstNumber + index)
+		}
+		f.requireAppend(newAppendOfIDs(stream, api.AnyVersion, ids...))
+	}
 }
 
 // appendMebibytes appends count compressible events of 1 MiB to the stream hq/filler.
@@ -120,11 +138,72 @@ func (f realmFixture) waitForSuccessor(former *fleet.Node) (successor *fleet.Nod
 	return successor
 }
 
-func (f realmFixture) countSnapshotInstalls(nodeName string) int {
+// logRecord has the fields of a node's log lines that tests read.
+type logRecord struct {
+	Message string       `json:"msg"`
+	Leader  string       `json:"leader"`
+	End     api.Position `json:"end"`
+}
+
+func (f realmFixture) listLogRecords(nodeName, message string) (records []logRecord) {
 	f.t.Helper()
 	content, err := os.ReadFile(f.Node(nodeName).LogPath)
 	require.NoError(f.t, err)
-	return strings.Count(string(content), "installing a snapshot")
+	for line := range bytes.Lines(content) {
+		if record := (logRecord{}); json.Unmarshal(line, &record) == nil && record.Message == message {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+func (f realmFixture) countSnapshotInstalls(nodeName string) int {
+	return len(f.listLogRecords(nodeName, "installing a snapshot"))
+}
+
+// startCheckedLoad sends recorded requests to the named nodes, or to all if none is
+// named. The returned function ends them and checks every answer against the promises.
+func (f realmFixture) startCheckedLoad(nodeNames ...string) (requirePromises func()) {
+	f.t.Helper()
+	config := traffic.Config{Workload: traffic.Workload{OperationsPerSecond: 100, BatchEvents: 4}, Directory: f.t.TempDir()}
+	for _, node := range f.Realm(fleet.HQ).Nodes {
+		if nodeNames == nil || slices.Contains(nodeNames, node.Name) {
+			config.HTTPAddresses = append(config.HTTPAddresses, node.HTTPAddress)
+		}
+	}
+	ctx, cancel := context.WithTimeout(f.t.Context(), harness.Timeout)
+	defer cancel()
+	session, err := traffic.Start(ctx, config)
+	require.NoError(f.t, err)
+	finish := sync.OnceValues(func() (*checker.Report, error) {
+		return session.Finish(f.t.Context(), harness.Timeout, checker.DefaultLimits)
+	})
+	f.t.Cleanup(func() { _, _ = finish() })
+	require.NoError(f.t, session.WaitForAcknowledgement(ctx, fleet.HQ))
+	return func() {
+		f.t.Helper()
+		report, err := finish()
+		require.NoError(f.t, err)
+		require.NoError(f.t, report.Err())
+	}
+}
+
+// requireProgress appends a new event to the stream hq/progress and returns its version.
+func (f realmFixture) requireProgress() api.Version {
+	f.t.Helper()
+	return f.requireAppend(newAppendOfIDs("hq/progress", api.AnyVersion, uuid.NewString())).LastVersion
+}
+
+// listNamesFromLeader returns the names of the active nodes, the leader's first.
+func (f realmFixture) listNamesFromLeader() []string {
+	f.t.Helper()
+	names := []string{f.WaitForLeader(fleet.HQ).Name}
+	for _, node := range f.Realm(fleet.HQ).ListNodes() {
+		if node.IsActive() && node.Name != names[0] {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 func replayOnNode(t testing.TB, local *harness.Fleet, nodeName string, request api.ReadEventsRequest) (events []api.Event) {

@@ -20,7 +20,8 @@ var (
 )
 
 func init() {
-	soakPlan.BuildRequestsPerSecond = 4
+	// With these batches, indexes are flushed to files every quarter of an hour.
+	soakPlan.BuildRequestsPerSecond, soakPlan.BatchEvents = 4, 16
 	soakPlan.RegisterFlags(flag.CommandLine)
 	flag.DurationVar(&soakPlan.duration, "duration", 0, "time during which faults start; 0 skips TestSoak")
 	flag.IntVar(&soakPlan.Sites, "sites", 3, "count of sites")
