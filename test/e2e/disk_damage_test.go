@@ -165,6 +165,26 @@ func TestEmptyAndOldDisksDoNotOutvoteTheLastCopyOfAnEvent(t *testing.T) {
 	}
 }
 
+func TestEmptyOldAndLaggingNodesWaitForTheNodeWithTheLastCopy(t *testing.T) {
+	realm := startRealm(t, harness.Options{})
+	names := realm.listNamesFromLeader()
+	intact, old, empty, lagging := names[0], names[1], names[2], names[3:]
+	realm.Kill(lagging...)
+	realm.Pause(old)
+	oldCopy := realm.CopyData(old)
+	realm.Resume(old)
+	lastVersion := realm.requireProgress()
+	realm.Kill(intact)
+	realm.ReplaceData(old, oldCopy)
+	realm.Wipe(empty)
+	realm.Restart(names[1:]...)
+	// The client retries for longer than the grace period of recovery.
+	_, err := realm.store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/progress"})
+	require.Equal(t, api.CodeUnavailable, api.CodeOf(err), err)
+	realm.Restart(intact)
+	realm.requireIntactReplicas(lastVersion)
+}
+
 func TestOldDisksWithALongerDivergentTailAreOverwritten(t *testing.T) {
 	realm := startRealm(t, harness.Options{})
 	minority := realm.listNamesFromLeader()[:2]

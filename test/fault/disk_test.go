@@ -17,50 +17,51 @@ import (
 type diskFault struct {
 	name string
 	// prepare is called while the node runs, and damage once it has been killed.
-	prepare func(ctx context.Context, victim target) (damage func() error, err error)
+	prepare func(ctx context.Context, target faultTarget) (damage func() error, err error)
 }
 
-var diskFaults = []diskFault{
-	{"empty disk", prepareWipe},
-	newRollbackFault("old copy of the disk", replaceDirectory),
+// detectableDiskFaults are those that a node recognizes without a peer.
+var detectableDiskFaults = []diskFault{{"empty disk", prepareWipe}, newRollbackFault("old copy of the disk", replaceDirectory)}
+
+var diskFaults = append([]diskFault{
 	newRollbackFault("rollback that keeps inodes", overwriteDirectory),
 	newFileFault("bit flips", harness.FlipBits),
 	newFileFault("truncated files", harness.TruncateFile),
 	newFileFault("deleted files", harness.DeleteFile),
-}
+}, detectableDiskFaults...)
 
-func (f diskFault) injectAndRestart(ctx context.Context, victim target) (func() error, error) {
-	damage, err := f.prepare(ctx, victim)
+func (f diskFault) injectAndRestart(ctx context.Context, target faultTarget) (func() error, error) {
+	damage, err := f.prepare(ctx, target)
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(victim.killNode(), damage(), victim.node.Start())
-	if victim.random.IntN(3) == 0 {
+	err = errors.Join(killNodes(target.node), damage(), target.node.Start())
+	if target.random.IntN(3) == 0 {
 		// The node must remember across a crash that it has not recovered.
-		sleepRandomly(ctx, victim.random, 200*time.Millisecond, time.Second)
-		err = errors.Join(err, victim.killNode(), victim.node.Start())
+		sleepRandomly(ctx, target.random, 200*time.Millisecond, time.Second)
+		err = errors.Join(err, killNodes(target.node), target.node.Start())
 	}
-	return func() error { return victim.waitForRepair(ctx) }, err
+	return func() error { return target.waitForRepair(ctx) }, err
 }
 
 // waitForRepair also repairs damage that no read has met, which would otherwise add up beyond the fault bound.
-func (v target) waitForRepair(ctx context.Context) error {
-	return callWithTimeout(ctx, v.settleTimeout, func(ctx context.Context) error { return harness.WaitUntilIntact(ctx, v.node) })
+func (f faultTarget) waitForRepair(ctx context.Context) error {
+	return callWithTimeout(ctx, f.settleTimeout, func(ctx context.Context) error { return harness.WaitUntilIntact(ctx, f.node) })
 }
 
-func prepareWipe(_ context.Context, victim target) (func() error, error) {
-	return func() error { return os.RemoveAll(victim.node.DataDirectory) }, nil
+func prepareWipe(_ context.Context, target faultTarget) (func() error, error) {
+	return func() error { return os.RemoveAll(target.node.DataDirectory) }, nil
 }
 
 // newFileFault damages one file, a few or all.
 func newFileFault(name string, damageFile harness.FileDamage) diskFault {
-	return diskFault{name, func(_ context.Context, victim target) (func() error, error) {
+	return diskFault{name, func(_ context.Context, target faultTarget) (func() error, error) {
 		return func() error {
-			paths, err := harness.ListFiles(victim.node.DataDirectory)
-			paths = shuffleItems(victim.random, paths)[:min(len(paths), traffic.ChooseItem(victim.random, 1, 3, 8, len(paths)))]
-			victim.t.Logf("node %s: %s: %.600s", victim.node.Name, name, strings.Join(paths, " "))
+			paths, err := harness.ListFiles(target.node.DataDirectory)
+			paths = shuffleItems(target.random, paths)[:min(len(paths), traffic.ChooseItem(target.random, 1, 3, 8, len(paths)))]
+			target.t.Logf("node %s: %s: %.600s", target.node.Name, name, strings.Join(paths, " "))
 			for _, path := range paths {
-				err = errors.Join(err, damageFile(victim.random, filepath.Join(victim.node.DataDirectory, path)))
+				err = errors.Join(err, damageFile(target.random, filepath.Join(target.node.DataDirectory, path)))
 			}
 			return err
 		}, nil
@@ -69,11 +70,11 @@ func newFileFault(name string, damageFile harness.FileDamage) diskFault {
 
 // newRollbackFault copies the data directory, lets the node go on, and later restores the copy.
 func newRollbackFault(name string, restore func(dataDirectory, copyDirectory string) error) diskFault {
-	return diskFault{name, func(ctx context.Context, victim target) (func() error, error) {
-		dataDirectory := victim.node.DataDirectory
+	return diskFault{name, func(ctx context.Context, target faultTarget) (func() error, error) {
+		dataDirectory := target.node.DataDirectory
 		copyDirectory := dataDirectory + ".copy"
-		err := errors.Join(victim.node.Pause(), os.CopyFS(copyDirectory, os.DirFS(dataDirectory)), victim.node.Resume())
-		sleepRandomly(ctx, victim.random, faultDurations...)
+		err := errors.Join(target.node.Pause(), os.CopyFS(copyDirectory, os.DirFS(dataDirectory)), target.node.Resume())
+		sleepRandomly(ctx, target.random, faultDurations...)
 		return func() error { return errors.Join(restore(dataDirectory, copyDirectory), os.RemoveAll(copyDirectory)) }, err
 	}}
 }

@@ -81,6 +81,6 @@ func TestPromisesHoldUnderWorkerFaults(t *testing.T) {
 
 func TestPromisesHoldInANetworkThatIsNeverWhole(t *testing.T) {
 	p := newShortPlan(5, harness.Shape{Sites: 3, Nodes: 1, HQNodes: 3, Workers: 1}, classLink, classKill)
-	p.hasRandomTopology = true
+	p.hasRandomTopology, p.OperationsPerSecond = true, 60
 	requireCoverage(t, p, "remote_append/ok", "remote_read/ok", "run/RunSucceeded")
 }

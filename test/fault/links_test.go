@@ -9,6 +9,7 @@ import (
 
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
+	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/test/checker"
 	"github.com/kolvana/realmlog/test/checker/traffic"
 	"github.com/kolvana/realmlog/test/harness"
@@ -60,7 +61,7 @@ func (i *injector) rotateLinkFaults(ctx context.Context, random *rand.Rand) (err
 	for err == nil && (len(failed) < failedCount || i.sleepWithinRun(ctx, chooseDuration(random, i.linkOutage/time.Duration(failedCount)))) {
 		mustHeal := len(failed) == failedCount
 		if working = shuffleItems(random, working); len(working) > 0 {
-			next, err := i.failLink(random, working[0])
+			next, err := i.failLink(ctx, random, working[0], mustHeal && random.IntN(2) == 0)
 			if err != nil {
 				return err
 			}
@@ -80,17 +81,21 @@ func (i *injector) rotateLinkFaults(ctx context.Context, random *rand.Rand) (err
 	return err
 }
 
-func (i *injector) failLink(random *rand.Rand, link checker.Link) (failedLink, error) {
+// failLink with losesAnswers first blocks one direction, so that forwarded appends commit without an answer.
+func (i *injector) failLink(ctx context.Context, random *rand.Rand, link checker.Link, losesAnswers bool) (failedLink, error) {
 	proxy, err := i.findProxy(link)
 	if err != nil {
 		return failedLink{}, err
 	}
+	oneWay := linkproxy.Settings{State: linkproxy.StateBlackhole, Direction: traffic.ChooseItem(random, linkproxy.DirectionUpload, linkproxy.DirectionDownload)}
 	settings := linkproxy.Settings{State: traffic.ChooseItem(random, linkproxy.StateCut, linkproxy.StateBlackhole), Direction: linkproxy.DirectionBoth}
 	fault := checker.Fault{BlockedLink: link}
-	if settings.State == linkproxy.StateBlackhole && random.IntN(2) == 0 {
-		settings.Direction, fault = traffic.ChooseItem(random, linkproxy.DirectionUpload, linkproxy.DirectionDownload), checker.Fault{}
+	if losesAnswers {
+		settings.State, err = linkproxy.StateCut, errors.Join(proxy.SetSettings(oneWay), notify.Sleep(ctx, time.Second))
+	} else if random.IntN(4) == 0 {
+		settings, fault = oneWay, checker.Fault{}
 	}
-	err = proxy.SetSettings(settings)
+	err = errors.Join(err, proxy.SetSettings(settings))
 	return failedLink{link, proxy, i.beginFault(fault, "link %v: %s, direction %s", link, settings.State, settings.Direction)}, err
 }
 

@@ -11,14 +11,14 @@ import (
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 )
 
-// target is the node that a fault is injected into.
-type target struct {
+// faultTarget is the node that a fault is injected into.
+type faultTarget struct {
 	realmInjector
 	node   *fleet.Node
 	random *rand.Rand
 }
 
-type injectFunc func(ctx context.Context, victim target) (undo func() error, err error)
+type injectFunc func(ctx context.Context, target faultTarget) (undo func() error, err error)
 
 // nodeFault makes one node count as failed until undo returns.
 type nodeFault struct {
@@ -45,40 +45,46 @@ func listNodeFaults() []nodeFault {
 	return faults
 }
 
-// killNode fails if the node has already exited by itself, which its restart would hide.
-func (v target) killNode() error {
-	defer v.node.Kill()
-	return v.node.CheckCrash()
+// killNodes fails if a node has already exited by itself, which its restart would hide.
+func killNodes(nodes ...*fleet.Node) error {
+	var kills errgroup.Group
+	for _, node := range nodes {
+		kills.Go(func() error {
+			defer node.Kill()
+			return node.CheckCrash()
+		})
+	}
+	return kills.Wait()
 }
 
-func injectKill(_ context.Context, victim target) (func() error, error) {
-	return victim.node.Start, victim.killNode()
+func injectKill(_ context.Context, target faultTarget) (func() error, error) {
+	return target.node.Start, killNodes(target.node)
 }
 
-func injectRestart(_ context.Context, victim target) (func() error, error) {
-	return victim.node.CheckCrash, errors.Join(victim.killNode(), victim.node.Start())
+func injectRestart(_ context.Context, target faultTarget) (func() error, error) {
+	return target.node.CheckCrash, errors.Join(killNodes(target.node), target.node.Start())
 }
 
-func injectStop(_ context.Context, victim target) (func() error, error) {
-	defer victim.node.Stop()
-	return victim.node.Start, victim.node.CheckCrash()
+func injectStop(_ context.Context, target faultTarget) (func() error, error) {
+	defer target.node.Stop()
+	return target.node.Start, target.node.CheckCrash()
 }
 
-func injectPause(_ context.Context, victim target) (func() error, error) {
-	return victim.node.Resume, victim.node.Pause()
+func injectPause(_ context.Context, target faultTarget) (func() error, error) {
+	return target.node.Resume, target.node.Pause()
 }
 
 func newSyncDelayFault(milliseconds float64) injectFunc {
-	return func(ctx context.Context, victim target) (func() error, error) {
-		undo := func() error { return victim.node.SetDisk(ctx, fleet.DiskSettings{}) }
-		return undo, victim.node.SetDisk(ctx, fleet.DiskSettings{SyncDelayMilliseconds: milliseconds})
+	return func(ctx context.Context, target faultTarget) (func() error, error) {
+		undo := func() error { return target.node.SetDisk(ctx, fleet.DiskSettings{}) }
+		return undo, target.node.SetDisk(ctx, fleet.DiskSettings{SyncDelayMilliseconds: milliseconds})
 	}
 }
 
 func newPeerLinkFault(settings linkproxy.Settings) injectFunc {
-	return func(_ context.Context, victim target) (func() error, error) {
-		undo := func() error { return victim.realm.SetPeerLinks(victim.node.Name, linkproxy.Settings{}) }
-		return undo, victim.realm.SetPeerLinks(victim.node.Name, settings)
+	return func(_ context.Context, target faultTarget) (func() error, error) {
+		undo := func() error { return target.realm.SetPeerLinks(target.node.Name, linkproxy.Settings{}) }
+		return undo, target.realm.SetPeerLinks(target.node.Name, settings)
 	}
 }
 

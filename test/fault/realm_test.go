@@ -34,10 +34,13 @@ func (r realmInjector) injectNodeFaults(ctx context.Context, random *rand.Rand) 
 	if r.hasClass(classOutage) {
 		episodes = append(episodes, r.killMajority)
 	}
+	if r.hasClass(classOutage) && r.hasClass(classDisk) && r.minoritySize() > 0 {
+		episodes = append(episodes, r.killLastCopy)
+	}
 	if err := traffic.ChooseItem(random, episodes...)(ctx, random); err != nil {
 		return err
 	}
-	return callWithTimeout(ctx, harness.Timeout, func(ctx context.Context) (err error) {
+	return callWithTimeout(ctx, harness.Timeout, func(ctx context.Context) error {
 		for _, node := range r.realm.Nodes {
 			if err := node.WaitForStatus(ctx, fleet.CheckReady); err != nil {
 				return fmt.Errorf("after all faults of %s ended: %w", r.realm.Name, err)
@@ -93,7 +96,7 @@ func (r realmInjector) failMinority(ctx context.Context, random *rand.Rand) erro
 		node := nodes[slices.IndexFunc(nodes, func(node *fleet.Node) bool { return !slices.Contains(failed, node) })]
 		fault := traffic.ChooseItem(random, faults...)
 		defer r.beginFault(checker.Fault{}, "node %s: %s", node.Name, fault.name)()
-		undo, err := fault.inject(ctx, target{realmInjector: r, node: node, random: traffic.DeriveRandom(random)})
+		undo, err := fault.inject(ctx, faultTarget{realmInjector: r, node: node, random: traffic.DeriveRandom(random)})
 		if err != nil {
 			return fmt.Errorf("inject %q into %s: %w", fault.name, node.Name, err)
 		}
@@ -135,39 +138,6 @@ func (r realmInjector) blockRandomPeers(ctx context.Context, random *rand.Rand) 
 		return err
 	}
 	return r.realm.SetBlockedPeers(nil)
-}
-
-// killMajority kills a majority or all nodes, perhaps damages the disks of a minority, and starts the nodes in random order.
-func (r realmInjector) killMajority(ctx context.Context, random *rand.Rand) error {
-	nodes, err := r.shuffleNodes(ctx, random)
-	if err != nil {
-		return err
-	}
-	nodes = nodes[:len(nodes)-traffic.ChooseItem(random, 0, r.minoritySize())]
-	var kills, damageSteps, repairs []func() error
-	for index, node := range nodes {
-		victim := target{realmInjector: r, node: node, random: traffic.DeriveRandom(random)}
-		kills = append(kills, victim.killNode)
-		if fault := traffic.ChooseItem(random, diskFaults...); r.hasClass(classDisk) && index < r.minoritySize() && random.IntN(2) == 0 {
-			defer r.beginFault(checker.Fault{}, "node %s: %s during the next outage", node.Name, fault.name)()
-			damage, err := fault.prepare(ctx, victim)
-			if err != nil {
-				return err
-			}
-			damageSteps, repairs = append(damageSteps, damage), append(repairs, func() error { return victim.waitForRepair(ctx) })
-		}
-	}
-	endOutage := r.beginFault(checker.Fault{RealmWithoutMajority: r.realm.Name}, "realm %s: kill %d nodes", r.realm.Name, len(nodes))
-	err = errors.Join(runConcurrently(kills), runConcurrently(damageSteps))
-	sleepRandomly(ctx, random, faultDurations...)
-	for _, node := range shuffleItems(random, nodes) {
-		// A delay could leave intact nodes absent for the grace period while others are damaged, which exceeds the fault bound.
-		if err = errors.Join(err, node.Start()); len(damageSteps) == 0 {
-			sleepRandomly(ctx, random, 0, time.Second)
-		}
-	}
-	endOutage()
-	return errors.Join(err, runConcurrently(repairs))
 }
 
 // stepClock gives one node a wrong clock, independently of its other faults.
