@@ -58,7 +58,7 @@ type failedLink struct {
 func (i *injector) rotateLinkFaults(ctx context.Context, random *rand.Rand) (err error) {
 	var failed []failedLink
 	working, failedCount := slices.Clone(i.links), (len(i.links)+2)/3
-	for err == nil && (len(failed) < failedCount || i.sleepWithinRun(ctx, chooseDuration(random, i.linkOutage/time.Duration(failedCount)))) {
+	for step := 0; err == nil && (step < failedCount || i.sleepWithinRun(ctx, chooseDuration(random, i.linkOutage/time.Duration(failedCount)))); step++ {
 		mustHeal := len(failed) == failedCount
 		if working = shuffleItems(random, working); len(working) > 0 {
 			next, err := i.failLink(ctx, random, working[0], mustHeal && random.IntN(2) == 0)

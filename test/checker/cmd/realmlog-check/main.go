@@ -1,7 +1,7 @@
 // Command realmlog-check sends a recorded load to running realms while something
 // else injects faults, and checks the history against docs/guarantees.md.
 //
-//	realmlog-check -endpoints node0:7401,node1:7401,node2:7401 -duration 5m -history DIRECTORY
+//	realmlog-check -endpoints host1:7401,host2:7401,host3:7401 -duration 5m -history DIRECTORY
 //	realmlog-check -history DIRECTORY    # checks a recorded history again
 //
 // The events that it appends are permanent, so use it on test realms only. It
