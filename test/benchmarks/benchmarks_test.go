@@ -130,11 +130,15 @@ func TestCatchupWithFaultsViolatesTheGate(t *testing.T) {
 
 func TestCatchupWithOneCommandPerMachine(t *testing.T) {
 	t.Parallel()
+	runCatchupRoles(t)
+}
+
+func runCatchupRoles(t *testing.T, flags ...string) {
 	common := fmt.Sprintf(" --hq-hosts=127.0.0.1,127.0.0.1,127.0.0.1 --hq-base-port=%d --nodes=1 --faults=hq-leader --fault-delay=0 %s", harness.ReservePorts(t, 12), smallCatchup)
 	var hqNodes, roles []*harness.BackgroundCommand
 	for _, role := range []string{"site --site-number=1", "site --site-number=2", "hq-load"} {
-		roles = append(roles, startBenchmark(t, "catchup "+role+common))
-		hqNodes = append(hqNodes, startBenchmark(t, fmt.Sprint("catchup hq-node --node-number=", len(roles), common)))
+		roles = append(roles, startBenchmark(t, "catchup "+role+common, flags...))
+		hqNodes = append(hqNodes, startBenchmark(t, fmt.Sprint("catchup hq-node --node-number=", len(roles), common), flags...))
 	}
 	var paths []string
 	for _, role := range roles {
@@ -147,7 +151,7 @@ func TestCatchupWithOneCommandPerMachine(t *testing.T) {
 	requireCatchupOverSlowLinks(t, result)
 	require.Positive(t, result.Elections)
 	require.Contains(t, startBenchmark(t, "catchup merge", paths[1:]...).WaitForExit().Stderr, "missing: [site-01]")
-	require.Contains(t, startBenchmark(t, "catchup site --site-number=1"+common).WaitForExit().Stderr, "already mirrors")
+	require.Contains(t, startBenchmark(t, "catchup site --site-number=1"+common, flags...).WaitForExit().Stderr, "already mirrors")
 
 	killedCount := 0
 	for _, node := range hqNodes {

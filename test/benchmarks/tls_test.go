@@ -1,0 +1,26 @@
+package benchmarks_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/internal/bench"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+func TestAppendWithTLSThroughBothInterfaces(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{bench.InterfaceGRPC, bench.InterfaceHTTP} {
+		command := startBenchmark(t, "append --tls --nodes=3 --rate=100 --duration=500ms --warmup=100ms --interface="+name)
+		require.Positive(t, waitForResult[bench.Summary](t, command).VerifiedEvents)
+		require.Contains(t, command.ReadOutput().Stderr, "https://")
+	}
+}
+
+func TestCatchupRolesShareCertificateDirectory(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.Zero(t, harness.RunCommand(t, "bench", "prepare-tls", directory).ExitCode)
+	runCatchupRoles(t, "--tls", "--cert-dir", directory)
+}
