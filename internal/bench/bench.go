@@ -93,10 +93,11 @@ func (r *run) loadCredentials() (err error) {
 	case !r.TLS && r.CertificateDirectory != "":
 		return errors.New("--cert-dir must be combined with --tls")
 	case r.TLS && r.CertificateDirectory == "":
-		directory, err := r.createFleetDirectory()
+		directory, err := os.MkdirTemp("", "realmlog-certs-")
 		if err != nil {
 			return err
 		}
+		r.addCleanup(func() { _ = os.RemoveAll(directory) })
 		r.CertificateDirectory = fleet.CertificateDirectory(directory)
 		if err := r.CertificateDirectory.Prepare(); err != nil {
 			return err

@@ -189,7 +189,7 @@ func (d *devFlags) serveFleet(command *cobra.Command, local *fleet.Fleet, listen
 		}
 	})
 	if err == nil && d.runsDemo {
-		err = runDemo(ctx, command, local)
+		err = runDemo(ctx, local)
 	}
 	if err == nil {
 		<-ctx.Done()

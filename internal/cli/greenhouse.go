@@ -96,7 +96,7 @@ func parsePastDays(firstDay string, dayCount int) (greenhouse.Period, error) {
 }
 
 // runDemo runs the greenhouse demo on local until ctx ends.
-func runDemo(ctx context.Context, command *cobra.Command, local *fleet.Fleet) error {
+func runDemo(ctx context.Context, local *fleet.Fleet) error {
 	clients := map[string]greenhouse.Client{}
 	for _, realm := range local.Realms() {
 		connection, err := local.Credentials().NewClient(client.Config{Endpoints: realm.Endpoints()})

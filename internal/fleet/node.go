@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/internal/notify"
@@ -72,6 +73,11 @@ func (n *Node) startIfUsed() error {
 
 // URL returns the URL of path on the node's HTTP port.
 func (n *Node) URL(path string) string { return n.credentials.FormatBaseURL(n.HTTPAddress) + path }
+
+// NewClient returns an admin's client that sends every request to this node.
+func (n *Node) NewClient() (*client.Client, error) {
+	return n.credentials.NewClient(client.Config{Endpoints: []string{n.GRPCAddress}, DisableDiscovery: true})
+}
 
 // FetchStatus asks the node for its status.
 func (n *Node) FetchStatus(ctx context.Context) (status api.Status, err error) {

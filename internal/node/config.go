@@ -14,6 +14,7 @@ import (
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/shipping"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/internal/yamlfile"
 )
@@ -123,7 +124,13 @@ func (c Config) validate() error {
 	if c.TLS != nil && (c.TLS.CA == "" || c.TLS.Certificate == "" || c.TLS.Key == "") {
 		return errors.New("tls needs ca, certificate and key")
 	}
-	return c.validateMembers()
+	for _, realm := range c.Builds.TrustedRealms {
+		if err := api.ValidateRealm(realm); err != nil {
+			return fmt.Errorf("trusted_realms: %w", err)
+		}
+	}
+	policy := plan.Policy{Realm: c.Realm, Uplinks: c.Uplinks, Relays: c.Relays}
+	return cmp.Or(c.validateMembers(), policy.Validate())
 }
 
 func (c Config) validateMembers() error {

@@ -41,6 +41,8 @@ func TestPathsAreRelativeToConfigFile(t *testing.T) {
 
 func TestInvalidConfigErrorNamesCause(t *testing.T) {
 	for expected, text := range map[string]string{
+		`uplink "Region"`:                   plainConfig + "uplinks: [{realm: Region}]",
+		"trusted_realms":                    plainConfig + "builds: {trusted_realms: [HQ]}",
 		"is empty":                          "",
 		"field tsl not found":               plainConfig + "tsl: {}",
 		"tls needs ca, certificate and key": plainConfig + "tls: {ca: ca.crt}",

@@ -9,7 +9,6 @@ import (
 	"os"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/fleet"
 )
 
@@ -59,7 +58,7 @@ func ListFiles(directory string) (paths []string, err error) {
 
 // WaitUntilIntact waits until node is ready and a verification, which repairs what it can, reports no problem.
 func WaitUntilIntact(ctx context.Context, node *fleet.Node) error {
-	maintenance, err := client.New(client.Config{Endpoints: []string{node.GRPCAddress}, DisableDiscovery: true})
+	maintenance, err := node.NewClient()
 	if err != nil {
 		return err
 	}

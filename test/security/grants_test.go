@@ -173,3 +173,23 @@ func TestBuildsOfUnreadableRealmAreHidden(t *testing.T) {
 		extractError(planner.ListRuns(ctx, api.BuildListRequest{Realm: api.AllRealms})),
 	)
 }
+
+func TestConsumerResumesWithinGrantedPrefixes(t *testing.T) {
+	f := startFleet(t, harness.Options{})
+	store := f.connectClient(f.addUser("warehouse", "read:hq/open/", "read:hq/consumer/warehouse", "append:hq/consumer/warehouse"), "hq")
+	for _, stream := range []string{"hq/open/a", "hq/open/b"} {
+		require.NoError(t, extractError(f.NewClient("hq").Append(t.Context(), newAppend("hq/private", "Reading"), newAppend(stream, "Reading"))))
+		consumer, err := client.OpenConsumer(t.Context(), store, "warehouse", api.ReadEventsRequest{})
+		require.NoError(t, err)
+		var delivered []string
+		for page, err := range consumer.ReadPages(t.Context()) {
+			require.NoError(t, err)
+			for _, event := range page.Events {
+				delivered = append(delivered, event.Stream)
+				consumer.Acknowledge(event)
+			}
+		}
+		require.NoError(t, consumer.Close())
+		require.Equal(t, []string{stream}, delivered)
+	}
+}

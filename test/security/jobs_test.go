@@ -2,8 +2,11 @@ package security_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +55,30 @@ func TestJobReadsStoreWithoutWorkerRightsAndNoSecretIsStored(t *testing.T) {
 		require.NoError(t, err)
 		require.NotContains(t, text, strings.TrimSpace(string(secret)))
 	}
+}
+
+func TestJobCannotReadTokenFromWorkerProcess(t *testing.T) {
+	f := startFleet(t, harness.Options{})
+	admin := f.Certificates().AdminLogin()
+	token, err := os.ReadFile(admin.TokenFile)
+	require.NoError(t, err)
+	// Root can read every process, so the worker runs as another user, from a directory that it can use.
+	directory := harness.CreateFleetDirectory(t)
+	require.NoError(t, os.Chmod(directory, 0o777))
+	require.NoError(t, exec.Command("install", harness.BuildBinary(t), admin.CA, directory).Run())
+	worker := harness.NewCommand(t.Context(), t, "worker", "--name=board", "--work-dir=.", "--ca=ca.crt", "--pass-env=REALMLOG_TOKEN", "--endpoint", f.Node("hq-1").GRPCAddress)
+	worker.Path, worker.Dir = filepath.Join(directory, "realmlog"), directory
+	worker.Env = []string{"PATH=" + os.Getenv("PATH"), "REALMLOG_TOKEN=" + strings.TrimSpace(string(token))}
+	if os.Getuid() == 0 {
+		worker.SysProcAttr.Credential = &syscall.Credential{Uid: 65534, Gid: 65534}
+	}
+	require.NoError(t, worker.Start())
+	t.Cleanup(func() { _ = worker.Wait() })
+
+	f.applyJob("hq", "sh", "-c", `LC_ALL=C cat /proc/self/environ /proc/$PPID/environ /proc/$0/environ > "$REALMLOG_OUTPUT" 2>&1; true`, strconv.Itoa(worker.Process.Pid))
+	require.Zero(t, f.RunCommand("hq", "want", "create", "hq/hq/1", "--wait").ExitCode)
+	output := f.RunCommand("hq", "partition", "cat", "hq/hq/1").Stdout
+	require.Contains(t, output, "REALMLOG_CA=")
+	require.Contains(t, output, "Permission denied")
+	require.NotContains(t, output, "rlt_")
 }
