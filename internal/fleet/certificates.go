@@ -122,6 +122,15 @@ func newProvisioner(options *Options) (p provisioner, err error) {
 			return p, err
 		}
 	}
+	if options.CertificateDirectory == "" {
+		return p, nil
+	}
+	// A node would resolve a relative path against the directory of its configuration.
+	absolute, err := filepath.Abs(string(options.CertificateDirectory))
+	if err != nil {
+		return p, err
+	}
+	options.CertificateDirectory = CertificateDirectory(absolute)
 	p.credentials, err = login.Load(options.CertificateDirectory.AdminLogin())
 	return p, err
 }

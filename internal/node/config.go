@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path"
 	"path/filepath"
 	"slices"
 	"time"
@@ -124,9 +125,9 @@ func (c Config) validate() error {
 	if c.TLS != nil && (c.TLS.CA == "" || c.TLS.Certificate == "" || c.TLS.Key == "") {
 		return errors.New("tls needs ca, certificate and key")
 	}
-	for _, realm := range c.Builds.TrustedRealms {
-		if err := api.ValidateRealm(realm); err != nil {
-			return fmt.Errorf("trusted_realms: %w", err)
+	for _, pattern := range c.Builds.TrustedRealms {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return fmt.Errorf("trusted_realms: pattern %q: %w", pattern, err)
 		}
 	}
 	policy := plan.Policy{Realm: c.Realm, Uplinks: c.Uplinks, Relays: c.Relays}

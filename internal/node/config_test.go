@@ -42,7 +42,7 @@ func TestPathsAreRelativeToConfigFile(t *testing.T) {
 func TestInvalidConfigErrorNamesCause(t *testing.T) {
 	for expected, text := range map[string]string{
 		`uplink "Region"`:                   plainConfig + "uplinks: [{realm: Region}]",
-		"trusted_realms":                    plainConfig + "builds: {trusted_realms: [HQ]}",
+		"trusted_realms":                    plainConfig + "builds: {trusted_realms: ['hq[']}",
 		"is empty":                          "",
 		"field tsl not found":               plainConfig + "tsl: {}",
 		"tls needs ca, certificate and key": plainConfig + "tls: {ca: ca.crt}",

@@ -1,6 +1,8 @@
 package benchmarks_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +22,10 @@ func TestAppendWithTLSThroughBothInterfaces(t *testing.T) {
 
 func TestCatchupRolesShareCertificateDirectory(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
+	workingDirectory, err := os.Getwd()
+	require.NoError(t, err)
+	directory, err := filepath.Rel(workingDirectory, t.TempDir())
+	require.NoError(t, err)
 	require.Zero(t, harness.RunCommand(t, "bench", "prepare-tls", directory).ExitCode)
 	runCatchupRoles(t, "--tls", "--cert-dir", directory)
 }
