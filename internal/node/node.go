@@ -14,6 +14,7 @@ import (
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/orchestrator"
 	"github.com/kolvana/realmlog/internal/server/access"
+	"github.com/kolvana/realmlog/internal/server/metrics"
 	"github.com/kolvana/realmlog/internal/server/service"
 	"github.com/kolvana/realmlog/internal/shipping"
 	"github.com/kolvana/realmlog/internal/store"
@@ -43,6 +44,7 @@ type node struct {
 	shipper      *shipping.Shipper
 	service      *service.Service
 	orchestrator *orchestrator.Orchestrator
+	appendMeter  *metrics.AppendMeter
 	// The APIs serve only backend, builds and maintenance, which authorize each call.
 	backend     service.Backend
 	builds      api.Builds

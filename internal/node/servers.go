@@ -14,6 +14,7 @@ import (
 	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
 	"github.com/kolvana/realmlog/internal/server/httpapi"
+	"github.com/kolvana/realmlog/internal/server/metrics"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
@@ -27,6 +28,8 @@ func (n *node) connectAPIs() {
 	if n.authority.RequiresCredentials() {
 		n.backend, n.builds, n.maintenance = access.NewBackend(n.backend), access.NewBuilds(n.builds, n.config.Realm), access.NewMaintenance(n.maintenance)
 	}
+	n.appendMeter = metrics.NewAppendMeter(n.backend)
+	n.backend = n.appendMeter
 }
 
 func (n *node) serveGRPC(ctx context.Context) error {
@@ -37,6 +40,9 @@ func (n *node) serveGRPC(ctx context.Context) error {
 
 func (n *node) serveHTTP(ctx context.Context) error {
 	routes := map[string]http.Handler{}
+	routes["GET /metrics"] = metrics.NewHandler(metrics.Sources{
+		Store: n.store, Service: n.service, Orchestrator: n.orchestrator, Appends: n.appendMeter, CertificateExpiry: n.authority.CertificateExpiry,
+	})
 	if n.options.FaultInjection {
 		n.environment.addDebugRoutes(routes)
 	}

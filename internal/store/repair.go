@@ -38,9 +38,12 @@ func (s *Store) runRepairs(ctx context.Context) error {
 			return nil
 		}
 		logs, err := s.machine.View().OpenLogs()
+		damagedCount := 0
 		for _, log := range logs {
 			err = errors.Join(err, s.repairLog(ctx, log))
+			damagedCount += len(log.Events.Damaged())
 		}
+		s.damagedRanges.Store(uint64(damagedCount))
 		if err != nil && !hasFailed && ctx.Err() == nil {
 			slog.Error("cannot repair damaged blocks yet; retrying", "error", err)
 		}

@@ -42,6 +42,12 @@ func (s *Store) MirrorsWhole() bool { return s.machine.View().CheckMirrorsWhole(
 // RepairedRanges returns the count of damaged ranges that this process has repaired from peers.
 func (s *Store) RepairedRanges() uint64 { return s.repairedRanges.Load() }
 
+// DamagedRanges returns the count of damaged ranges that the last repair attempt left.
+func (s *Store) DamagedRanges() uint64 { return s.damagedRanges.Load() }
+
+// FreeBytes returns the space available in the filesystem of the data directory.
+func (s *Store) FreeBytes() (uint64, error) { return s.config.FS.FreeBytes(s.config.Directory) }
+
 func (s *Store) runReadinessMonitor(ctx context.Context) error {
 	for {
 		target, next := s.readinessTarget.Load(), s.machine.View()

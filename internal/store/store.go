@@ -65,6 +65,7 @@ type Store struct {
 	dataArrived     notify.Broadcaster
 	repairRequests  chan struct{}
 	repairMutex     sync.Mutex
+	damagedRanges   atomic.Uint64
 	repairedRanges  atomic.Uint64
 	disk            diskMonitor
 	readinessTarget atomic.Pointer[machine.View]

@@ -1,0 +1,91 @@
+package metrics
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/server/service"
+)
+
+const (
+	// One append in samplingInterval is timed; see journal/monitoring.md. It is
+	// prime so that the samples do not align with a client's batches.
+	samplingInterval               = 17
+	notSampled       time.Duration = -1
+)
+
+// serverErrorCodes start at 0, because rate() misses the increment that creates a series.
+var serverErrorCodes = []api.Code{
+	api.CodeOverloaded, api.CodeUnavailable, api.CodeOwnerUnreachable, api.CodeDiskFull, api.CodeOutcomeUnknown, api.CodeInternal,
+}
+
+// AppendMeter is a service.Backend that counts and times appends.
+type AppendMeter struct {
+	service.Backend
+	outcomes              *prometheus.CounterVec
+	successes, duplicates prometheus.Counter
+	durations             prometheus.Histogram
+	startedCount          atomic.Uint64
+	// createdAt is the origin of start times: time.Since reads one clock, and time.Now two.
+	createdAt time.Time
+}
+
+// NewAppendMeter returns a decorator of backend.
+func NewAppendMeter(backend service.Backend) *AppendMeter {
+	outcomes := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: namePrefix + "appends_total", Help: "Append requests of this node's clients, by outcome: ok, duplicate or an error code.",
+	}, []string{"outcome"})
+	for _, code := range serverErrorCodes {
+		outcomes.WithLabelValues(string(code))
+	}
+	return &AppendMeter{
+		Backend: backend, outcomes: outcomes, createdAt: time.Now(),
+		successes: outcomes.WithLabelValues("ok"), duplicates: outcomes.WithLabelValues("duplicate"),
+		durations: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: namePrefix + "append_duration_seconds", Help: "Time to the outcome of a sample of the appends, failures included.",
+			Buckets: []float64{.0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10},
+		}),
+	}
+}
+
+// Append implements api.Store.
+func (m *AppendMeter) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
+	start := m.sampleStartTime()
+	results, err := m.Backend.Append(ctx, appends...)
+	m.recordOutcome(start, results, err)
+	return results, err
+}
+
+// AppendAsync implements service.Backend.
+func (m *AppendMeter) AppendAsync(ctx context.Context, appends []api.StreamAppend, done api.AppendCallback) {
+	start := m.sampleStartTime()
+	m.Backend.AppendAsync(ctx, appends, func(results []api.AppendResult, err error) {
+		m.recordOutcome(start, results, err)
+		done(results, err)
+	})
+}
+
+func (m *AppendMeter) sampleStartTime() time.Duration {
+	if m.startedCount.Add(1)%samplingInterval != 1 {
+		return notSampled
+	}
+	return time.Since(m.createdAt)
+}
+
+func (m *AppendMeter) recordOutcome(start time.Duration, results []api.AppendResult, err error) {
+	if start != notSampled {
+		m.durations.Observe((time.Since(m.createdAt) - start).Seconds())
+	}
+	switch {
+	case err != nil:
+		m.outcomes.WithLabelValues(string(api.CodeOf(err))).Inc()
+	case len(results) > 0 && results[0].Duplicate:
+		m.duplicates.Inc()
+	default:
+		m.successes.Inc()
+	}
+}
