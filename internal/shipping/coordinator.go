@@ -10,6 +10,7 @@ import (
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 )
 
 const (
@@ -113,7 +114,7 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 }
 
 func (c *coordinator) buildView(ctx context.Context, now time.Time, status *consensus.Status) *plan.View {
-	origins, peers := c.listOrigins(), c.peers.listReports()
+	origins, peers := replica.ListOrigins(c.store), c.peers.listReports()
 	local := &plan.Report{
 		Node: c.config.Node, BootEpoch: status.BootEpoch, AppliedIndex: c.appliedIndex,
 		CatchingUp: c.pacer.IsCatchingUp(), Congested: c.pacer.IsCongested(),

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/internal/vfs"
@@ -86,5 +87,5 @@ func (r *testRealm) waitForMirror(origin *testRealm) {
 	r.t.Helper()
 	expected, err := origin.store.OwnLog().MarkAt(origin.store.OwnLog().End())
 	require.NoError(r.t, err)
-	waitUntil(r.t, func() bool { return r.readOrigin(origin.config.Realm).Watermark == expected })
+	waitUntil(r.t, func() bool { return replica.ReadOrigin(r.store, origin.config.Realm).Watermark == expected })
 }

@@ -19,12 +19,7 @@ const (
 
 var errFenced = errors.New("the source belongs to an incarnation that a restore has ended")
 
-// isFenced reports whether a restore has ended the incarnation at the other end
-// of carried. Such a link is not used, so it cannot displace that of the new one.
-func (s *Shipper) isFenced(carried *link.Link) bool {
-	advertisement := carried.Advertisement()
-	return advertisement != nil && s.readOrigin(carried.ID.Realm).IsFenced(store.Lineage{{ID: advertisement.Incarnation}})
-}
+func (s *Shipper) isFenced(carried *link.Link) bool { return describeLink(carried).IsFenced(s.store) }
 
 // writeLineage precedes the sender's side of a transfer between realms.
 func writeLineage(writer io.Writer, lineage store.Lineage) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/mux"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transfer"
 )
@@ -44,22 +45,11 @@ func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
 			h.incarnation = lineage[len(lineage)-1].ID
 		}
 	}
-	view := h.view.Load()
-	advertisement := plan.Advertisement{
-		HasQuorum: view.Local.HasQuorum, Incarnation: h.incarnation,
-		Offers: []plan.Offer{{Origin: h.config.Realm, End: h.store.OwnLog().End(), Distance: 1}},
-	}
-	if origin := h.readOrigin(carried.ID.Realm); origin.Fork == "" && !h.isFenced(carried) {
-		advertisement.Confirmed = origin.Watermark.Position
-	}
+	advertisement := describeLink(carried).BuildAdvertisement(h.store, &h.policy, h.view.Load())
+	advertisement.Incarnation = h.incarnation
 	var contacts []plan.Contact
-	for _, realm := range carried.Mirrors {
-		origin, found := h.store.Origin(realm)
-		if !found || !h.policy.MayRead(carried.ID.Realm, realm) {
-			continue
-		}
-		advertisement.Offers = append(advertisement.Offers, plan.Offer{Origin: realm, End: origin.Watermark.Position, Distance: view.RelayDistance(realm)})
-		if contact, found := h.status.findOriginContact(realm); found {
+	for _, relayed := range advertisement.Offers[1:] {
+		if contact, found := h.status.findOriginContact(relayed.Origin); found {
 			contacts = append(contacts, contact)
 		}
 	}
@@ -99,7 +89,7 @@ func (h *linkHandler) ServeTransfer(ctx context.Context, carried *link.Link, str
 	}
 	err := transfer.Serve(ctx, stream, func(origin string) (transfer.Source, error) {
 		if origin != h.config.Realm {
-			go h.cancelOnNewGeneration(ctx, h.readOrigin(origin), cancel)
+			go h.cancelOnNewGeneration(ctx, replica.ReadOrigin(h.store, origin), cancel)
 		}
 		source, lineage, err := h.resolveSource(carried.ID.Realm, origin)
 		return source, errors.Join(err, writeLineage(stream, lineage))
@@ -126,7 +116,7 @@ func (h *linkHandler) resolveSource(remote, origin string) (source transfer.Sour
 // cancelOnNewGeneration ends the relay of a mirror that has been replaced and would never grow again.
 func (h *linkHandler) cancelOnNewGeneration(ctx context.Context, origin store.Origin, cancel context.CancelFunc) {
 	for notify.Sleep(ctx, generationCheckInterval) == nil {
-		if h.readOrigin(origin.Realm).Generation != origin.Generation {
+		if replica.ReadOrigin(h.store, origin.Realm).Generation != origin.Generation {
 			cancel()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
 )
@@ -163,22 +164,15 @@ func (l *linkSet) shutDown() {
 	}
 }
 
-// buildReports describes the links, with only the offers that this realm accepts.
 func (l *linkSet) buildReports(hasQuorum bool) (reports []plan.LinkReport) {
 	for _, carried := range l.list() {
-		if carried.IsRetired() {
-			continue
+		if !carried.IsRetired() {
+			reports = append(reports, describeLink(carried).BuildReport(l.shipper.store, &l.shipper.policy, hasQuorum))
 		}
-		report := plan.LinkReport{LinkID: carried.ID, RemoteNode: carried.Remote.Node, Degraded: !hasQuorum, Suspect: carried.IsSuspect()}
-		if advertisement := carried.Advertisement(); advertisement != nil && !l.shipper.isFenced(carried) {
-			report.Open, report.Degraded = true, !hasQuorum || !advertisement.HasQuorum
-			for _, offer := range advertisement.Offers {
-				if l.shipper.policy.MayShip(carried.ID.Realm, offer.Origin) && l.shipper.readOrigin(offer.Origin).Fork == "" {
-					report.Offers = append(report.Offers, offer)
-				}
-			}
-		}
-		reports = append(reports, report)
 	}
 	return reports
+}
+
+func describeLink(carried *link.Link) replica.Link {
+	return replica.Link{LinkID: carried.ID, RemoteNode: carried.Remote.Node, Suspect: carried.IsSuspect(), Mirrors: carried.Mirrors, Received: carried.Advertisement()}
 }

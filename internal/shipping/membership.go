@@ -10,6 +10,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 )
 
 const (
@@ -73,10 +74,10 @@ func (s *Shipper) RemoveMember(ctx context.Context, name string) error {
 	if err := node.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	origins := s.listOrigins()
+	origins := replica.ListOrigins(s.store)
 	if s.viewChanged.WaitUntil(waitCtx, func() bool {
 		view := s.view.Load()
-		return view.MajorityHolds(plan.RetainCurrent(origins, s.listOrigins()), s.readQuorum(view.ListRemovals()))
+		return view.MajorityHolds(plan.RetainCurrent(origins, replica.ListOrigins(s.store)), s.readQuorum(view.ListRemovals()))
 	}) != nil {
 		return api.Errorf(api.CodeFailedPrecondition, "member %q was not removed: a majority of the remaining voters must be running and hold every mirror; check `realmlog status`", name)
 	}
@@ -93,7 +94,7 @@ func (s *Shipper) promoteLearners(ctx context.Context) {
 		return status.State == api.StateLeader && status.Confirmed && len(learners) > 0
 	}
 	for s.viewChanged.WaitUntil(ctx, hasLearners) == nil {
-		origins := s.listOrigins()
+		origins := replica.ListOrigins(s.store)
 		if notify.Sleep(ctx, promotionInterval) != nil {
 			return
 		}

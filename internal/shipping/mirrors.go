@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 )
 
 const (
@@ -21,8 +22,6 @@ const (
 	// it. That leaves the disk to the WAL however many origins are live.
 	minSyncRound       = 15 * time.Millisecond
 	syncRoundPerMirror = time.Millisecond
-	// backlogSyncInterval applies to a mirror with a backlog. Each sync also decodes and hashes a block.
-	backlogSyncInterval = 200 * time.Millisecond
 )
 
 // mirrorSet has the mirrors of a node. Mirrors are never removed.
@@ -47,9 +46,9 @@ func (s *mirrorSet) addOrigin(origin string) {
 		return
 	}
 	s.shipper.store.DeclareOrigin(origin)
-	s.byOrigin[origin] = &mirror{shipper: s.shipper, origin: origin, interrupt: func() {}}
+	s.byOrigin[origin] = &mirror{Mirror: replica.NewMirror(s.shipper.store, origin), shipper: s.shipper}
 	s.sorted = append(slices.Clip(s.sorted), s.byOrigin[origin])
-	slices.SortFunc(s.sorted, func(a, b *mirror) int { return strings.Compare(a.origin, b.origin) })
+	slices.SortFunc(s.sorted, func(a, b *mirror) int { return strings.Compare(a.Origin, b.Origin) })
 }
 
 func (s *mirrorSet) findMirror(origin string) *mirror {
@@ -92,7 +91,7 @@ func (s *mirrorSet) runSyncs(ctx context.Context) error {
 		round.SetLimit(syncConcurrency)
 		start, duration := time.Now(), time.Duration(0)
 		for _, mirror := range s.list() {
-			if mirror.needsSync(start) {
+			if mirror.NeedsSync(start) {
 				round.Go(mirror.syncLog)
 				duration += syncRoundPerMirror
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/transfer"
 )
 
@@ -36,7 +37,7 @@ func (s *Shipper) repairMirror(ctx context.Context, id plan.LinkID, origin strin
 		return err
 	}
 	for _, damaged := range log.Damaged() {
-		conn, err := s.links.openTransfer(id, s.readOrigin(origin))
+		conn, err := s.links.openTransfer(id, replica.ReadOrigin(s.store, origin))
 		if err != nil {
 			return err
 		}

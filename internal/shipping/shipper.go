@@ -111,23 +111,3 @@ func (s *Shipper) requestStep() { notify.Signal(s.stepDue) }
 
 // readRealmClock returns the time that all nodes of the realm agree on.
 func (s *Shipper) readRealmClock() time.Time { return s.store.Consensus().Now() }
-
-func (s *Shipper) listOrigins() []plan.Origin {
-	stored := s.store.Origins()
-	origins := make([]plan.Origin, len(stored))
-	for index, origin := range stored {
-		origins[index] = convertOrigin(origin)
-	}
-	return origins
-}
-
-// readOrigin returns the state of realm, which is empty before its first watermark.
-func (s *Shipper) readOrigin(realm string) store.Origin {
-	origin, _ := s.store.Origin(realm)
-	origin.Realm = realm
-	return origin
-}
-
-func convertOrigin(origin store.Origin) plan.Origin {
-	return plan.Origin{Realm: origin.Realm, Generation: origin.Generation, Watermark: origin.Watermark}
-}

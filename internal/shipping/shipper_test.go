@@ -15,6 +15,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/transfer"
@@ -86,7 +87,7 @@ func TestLinkedRealmReachesThirdRealmsOnlyAsTheRelaysAllow(t *testing.T) {
 	log, err := guest.store.MirrorLog("lab")
 	require.NoError(t, err)
 	writer := mirrorWriter{mirror: guest.mirrors.findMirror("lab")}
-	lineage, err := writer.fetchFromLink(t.Context(), guest.links.list()[0].ID, log, guest.readOrigin("lab"))
+	lineage, err := writer.fetchFromLink(t.Context(), guest.links.list()[0].ID, log, replica.ReadOrigin(guest.store, "lab"))
 	require.ErrorIs(t, err, transfer.ErrSourceFailed)
 	require.Empty(t, lineage)
 	require.Zero(t, log.End())

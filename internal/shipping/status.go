@@ -97,7 +97,7 @@ func (s *Shipper) Mirrors() []api.MirrorStatus {
 	mirrors := s.mirrors.list()
 	statuses := make([]api.MirrorStatus, len(mirrors))
 	for index, mirror := range mirrors {
-		statuses[index], _ = s.Mirror(mirror.origin)
+		statuses[index], _ = s.Mirror(mirror.Origin)
 	}
 	return statuses
 }
@@ -128,7 +128,7 @@ func (s *Shipper) Links() []api.LinkStatus {
 	s.status.mutex.Lock()
 	defer s.status.mutex.Unlock()
 	for _, mirror := range mirrors {
-		realm := mirror.origin
+		realm := mirror.Origin
 		contact, found := s.status.links[realm]
 		if !found && s.policy.FindUplink(realm) == nil && (!s.config.AcceptsLinks || s.policy.IsRelayed(realm)) {
 			continue

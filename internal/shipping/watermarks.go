@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/store"
@@ -36,13 +35,8 @@ func (s *Shipper) chooseWatermarks() (batch []store.Watermark) {
 		s.requestStep()
 	}
 	for _, mirror := range s.mirrors.list() {
-		stored, state := s.readOrigin(mirror.origin), mirror.loadState()
-		origin := convertOrigin(stored)
-		if stored.Fork != "" || state.log == nil || state.generation != origin.Generation || !view.IsProposer(origin) {
-			continue
-		}
-		if mark, found := view.ChooseWatermark(origin, quorum, func(mark event.Mark) bool { return containsMark(state.log, mark) }); found {
-			batch = append(batch, store.Watermark{Origin: origin.Realm, Generation: origin.Generation, Previous: origin.Watermark, Mark: mark})
+		if watermark, found := mirror.ChooseWatermark(view, quorum); found {
+			batch = append(batch, watermark)
 		}
 	}
 	return batch
@@ -50,11 +44,5 @@ func (s *Shipper) chooseWatermarks() (batch []store.Watermark) {
 
 func (s *Shipper) readQuorum(excluded []string) plan.Quorum {
 	status := s.store.Consensus().Status()
-	quorum := plan.Quorum{Epochs: status.Epochs, Excluded: excluded}
-	for _, member := range status.Members {
-		if !member.Learner {
-			quorum.Voters = append(quorum.Voters, member.Name)
-		}
-	}
-	return quorum
+	return plan.NewQuorum(status.Members, status.Epochs, excluded)
 }

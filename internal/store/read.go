@@ -112,7 +112,7 @@ func (s *Store) convertError(ctx context.Context, err error) error {
 	if err == nil {
 		return nil
 	}
-	if isBlocked(err) || ctx.Err() != nil || s.lifetime.Err() != nil {
+	if machine.IsBlocked(err) || ctx.Err() != nil || s.lifetime.Err() != nil {
 		return api.AsError(err, api.CodeUnavailable)
 	}
 	return api.AsError(err, api.CodeInternal)

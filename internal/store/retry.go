@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"github.com/kolvana/realmlog/internal/codec"
@@ -15,17 +14,11 @@ import (
 // retryInterval covers the causes of a blocked operation whose end is not signaled.
 const retryInterval = 250 * time.Millisecond
 
-// isBlocked reports whether err ends by itself: a block is repaired from a
-// peer, a mirror arrives, or an operator frees disk space.
-func isBlocked(err error) bool {
-	return err != nil && (errors.Is(err, codec.ErrCorrupt) || errors.Is(err, machine.ErrMirrorBehind) || errors.Is(err, syscall.ENOSPC))
-}
-
 // retryWhileBlocked calls operation until it is not blocked, the store stops,
 // ctx is done or a non-zero timeout has passed. It returns the last error of operation.
 func (s *Store) retryWhileBlocked(ctx context.Context, timeout time.Duration, operation func() error) error {
 	err := operation()
-	if !isBlocked(err) {
+	if !machine.IsBlocked(err) {
 		return err
 	}
 	var expired <-chan time.Time
@@ -36,7 +29,7 @@ func (s *Store) retryWhileBlocked(ctx context.Context, timeout time.Duration, op
 	}
 	for {
 		arrived := s.dataArrived.Changed()
-		if err = operation(); !isBlocked(err) {
+		if err = operation(); !machine.IsBlocked(err) {
 			return err
 		}
 		if errors.Is(err, codec.ErrCorrupt) {

@@ -35,13 +35,13 @@ func (r *Run) listKeys() []string {
 // most one live run, a run has at most one terminal event, a built partition is
 // not run again, and a run that succeeds has no tainted local input.
 func Replay(ctx context.Context, store api.Store, realm string, visit func(*Run, api.Event)) error {
-	c := newChecker(realm)
+	c := NewChecker(realm)
 	request := api.ReadEventsRequest{Realm: realm, Filter: api.Filter{StreamPrefix: realm + "/build/"}}
 	for event, err := range api.ReplayEvents(ctx, store, request) {
 		if err != nil {
 			return err
 		}
-		run, err := c.checkEvent(event)
+		run, err := c.CheckEvent(event)
 		if err != nil {
 			return fmt.Errorf("%s of %s at position %d: %w", event.Type, event.Stream, event.Position, err)
 		}
@@ -52,7 +52,8 @@ func Replay(ctx context.Context, store api.Store, realm string, visit func(*Run,
 	return nil
 }
 
-type checker struct {
+// Checker checks the promises of Replay event by event.
+type Checker struct {
 	realm string
 	// live is keyed by run stream, partition and want ID.
 	live map[string]*Run
@@ -60,12 +61,13 @@ type checker struct {
 	instances map[string]string
 }
 
-func newChecker(realm string) *checker {
-	return &checker{realm: realm, live: make(map[string]*Run), instances: make(map[string]string)}
+// NewChecker returns a Checker for the start of the log of realm.
+func NewChecker(realm string) *Checker {
+	return &Checker{realm: realm, live: make(map[string]*Run), instances: make(map[string]string)}
 }
 
-// checkEvent returns the run that event belongs to, if any.
-func (c *checker) checkEvent(event api.Event) (*Run, error) {
+// CheckEvent takes the next event of a build stream. It returns the run that event belongs to, if any.
+func (c *Checker) CheckEvent(event api.Event) (*Run, error) {
 	switch run := c.live[event.Stream]; {
 	case event.Type == "PartitionTainted":
 		delete(c.instances, strings.Replace(event.Stream, "/build/partition", "", 1))
@@ -81,7 +83,7 @@ func (c *checker) checkEvent(event api.Event) (*Run, error) {
 	}
 }
 
-func (c *checker) checkScheduled(event api.Event) (*Run, error) {
+func (c *Checker) checkScheduled(event api.Event) (*Run, error) {
 	run := &Run{ID: strings.TrimPrefix(event.Stream, c.realm+"/build/run/"), Scheduled: event}
 	switch err := json.Unmarshal(event.Data, run); {
 	case err != nil:
@@ -100,7 +102,7 @@ func (c *checker) checkScheduled(event api.Event) (*Run, error) {
 	return run, nil
 }
 
-func (c *checker) checkProgress(run *Run, event api.Event) error {
+func (c *Checker) checkProgress(run *Run, event api.Event) error {
 	switch isStarted := run.Started.Position != 0; {
 	case event.Type == "RunStarted" && isStarted:
 		return errors.New("the run has already started")
@@ -116,7 +118,7 @@ func (c *checker) checkProgress(run *Run, event api.Event) error {
 	return nil
 }
 
-func (c *checker) checkEnd(run *Run, event api.Event) error {
+func (c *Checker) checkEnd(run *Run, event api.Event) error {
 	if !event.Seal {
 		return errors.New("the event does not seal the run")
 	}

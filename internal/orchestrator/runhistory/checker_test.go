@@ -31,12 +31,12 @@ func TestCheckerRefusesTheEventThatViolatesAPromise(t *testing.T) {
 		"does not seal":            {scheduled, newRunEvent("RunFailed", false)},
 		"input hq/b is tainted":    {newScheduledEvent("first", "hq/a", "want-1", `{"partition": "hq/b", "run_id": "old"}`), started, succeeded},
 	} {
-		c := newChecker("hq")
+		c := NewChecker("hq")
 		var err error
 		for index, event := range events {
 			require.NoError(t, err, expected)
 			event.Position = api.Position(index + 1)
-			_, err = c.checkEvent(event)
+			_, err = c.CheckEvent(event)
 		}
 		require.ErrorContains(t, err, expected)
 	}

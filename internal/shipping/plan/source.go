@@ -17,6 +17,13 @@ type Source struct {
 // IsLink reports whether the source is in another realm.
 func (s Source) IsLink() bool { return s.Link.Realm != "" }
 
+func (s Source) String() string {
+	if s.IsLink() {
+		return "realm " + s.Link.Realm
+	}
+	return "node " + s.Peer
+}
+
 // ChooseSource returns where this node should copy origin from. The parameter
 // current is its present source, and failed lists those that failed recently.
 //

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
 )
 
@@ -16,6 +17,17 @@ type Quorum struct {
 	// Excluded lists voters that are being removed. A majority is then required
 	// both with and without them.
 	Excluded []string
+}
+
+// NewQuorum returns the Quorum of the voters among members.
+func NewQuorum(members []api.Member, epochs map[string]uint64, excluded []string) Quorum {
+	quorum := Quorum{Epochs: epochs, Excluded: excluded}
+	for _, member := range members {
+		if !member.Learner {
+			quorum.Voters = append(quorum.Voters, member.Name)
+		}
+	}
+	return quorum
 }
 
 // hasMajority reports whether enough reports of view satisfy condition.

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
@@ -13,6 +15,12 @@ import (
 // ErrMirrorBehind reports a read of committed events that this node's mirror
 // does not hold yet. The read succeeds on the same View once they have arrived.
 var ErrMirrorBehind = errors.New("this node is still copying the mirror from its peers")
+
+// IsBlocked reports whether err ends by itself: a block is repaired from a
+// peer, a mirror arrives, or an operator frees disk space.
+func IsBlocked(err error) bool {
+	return err != nil && (errors.Is(err, codec.ErrCorrupt) || errors.Is(err, ErrMirrorBehind) || errors.Is(err, syscall.ENOSPC))
+}
 
 // View is the immutable state of a Machine after some entry. Its reads neither
 // wait nor contact other nodes. They may return ErrMirrorBehind and codec.ErrCorrupt.

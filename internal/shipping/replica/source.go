@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/transfer"
+)
+
+const (
+	minRetryDelay = 100 * time.Millisecond
+	// MaxRetryDelay is also the pause after an error of StartAttempt or a blocked Sync.
+	MaxRetryDelay = 2 * time.Second
+	// persistentFailures is the count of failures without progress that is worth a warning.
+	persistentFailures = 5
+)
+
+type writerState struct {
+	// failures and forks count the failed attempts since the log or its watermark last differed from progress.
+	failures, forks int
+	progress        [2]api.Position
+	// discard asks the next attempt to drop the unverified end of the log.
+	discard bool
+}
+
+// Attempt is one transfer into Log. If Source is zero, the writer waits instead.
+type Attempt struct {
+	Source plan.Source
+	Log    *storage.Log
+	Origin machine.Origin
+}
+
+// Failure is the response to a failed Attempt.
+type Failure struct {
+	// RetryDelay is how long the source is avoided.
+	RetryDelay time.Duration
+	// IsPersistent is true once in a series of failures without progress.
+	IsPersistent bool
+	// Fork, unless empty, is the description with which to commit a fork.
+	Fork string
+}
+
+func (m *Mirror) loadSource() plan.Source {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.source
+}
+
+// AssignSource selects the source that view calls for, or none unless enabled.
+// If that is a change, the writer must start a new attempt.
+func (m *Mirror) AssignSource(now time.Time, view *plan.View, enabled bool) (changed bool) {
+	origin := convertOrigin(ReadOrigin(m.store, m.Origin))
+	m.HasBacklog.Store(view.HasBacklog(origin))
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	maps.DeleteFunc(m.retryTimes, func(_ plan.Source, retryTime time.Time) bool { return !now.Before(retryTime) })
+	var source plan.Source
+	if enabled && m.state.log != nil {
+		source = view.ChooseSource(origin, m.source, slices.Collect(maps.Keys(m.retryTimes)))
+	}
+	changed, m.source = source != m.source, source
+	return changed
+}
+
+// StartAttempt makes the log fit the committed state. The previous attempt must have ended.
+func (m *Mirror) StartAttempt() (attempt Attempt, err error) {
+	attempt.Source = m.loadSource()
+	attempt.Log, attempt.Origin, err = m.reconcileLog(m.writer.discard)
+	m.writer.discard = false
+	return attempt, err
+}
+
+// FailAttempt records that attempt has ended with err, and stops the use of its source for a while.
+func (m *Mirror) FailAttempt(now time.Time, view *plan.View, attempt Attempt, err error) (failure Failure) {
+	w := &m.writer
+	if progress := [2]api.Position{attempt.Log.End(), attempt.Origin.Watermark.Position}; progress != w.progress {
+		w.progress, w.failures, w.forks = progress, 0, 0
+	}
+	if fork, isFork := errors.AsType[*transfer.ForkError](err); isFork {
+		failure.Fork = m.judgeFork(view, attempt, fork)
+	}
+	failure.RetryDelay = min(minRetryDelay<<min(w.failures, persistentFailures), MaxRetryDelay)
+	w.failures++
+	failure.IsPersistent = w.failures == persistentFailures
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.retryTimes[attempt.Source] = now.Add(failure.RetryDelay); m.source == attempt.Source {
+		m.source = plan.Source{}
+	}
+	return failure
+}
+
+// judgeFork returns Failure.Fork.
+func (m *Mirror) judgeFork(view *plan.View, attempt Attempt, fork *transfer.ForkError) string {
+	origin := ReadOrigin(m.store, m.Origin)
+	if origin.Generation != attempt.Origin.Generation {
+		return ""
+	}
+	m.writer.forks++
+	response := view.JudgeFork(convertOrigin(origin), attempt.Source, min(fork.Local.Position, fork.Remote.Position), m.writer.forks)
+	m.writer.discard = response == plan.ForkTruncate
+	if response != plan.ForkCommit || origin.Fork != "" {
+		return ""
+	}
+	return fmt.Sprintf("%s has another history of realm %s: its position and chain hash are %s, the mirror's are %s", attempt.Source, m.Origin, fork.Remote, fork.Local)
+}
