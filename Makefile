@@ -42,7 +42,7 @@ lint-python:
 .PHONY: soak-simulation
 soak: soak-simulation
 soak-simulation:
-	go test -timeout 0 ./test/simulation -run RandomFaults -simulation.seed $$(date +%s)00000 -simulation.count $(or $(SEED_COUNT),10000)
+	go test -timeout 0 -p 1 ./test/simulation/... -run RandomFaults -simulation.seed $$(date +%s)00000 -simulation.count $(or $(SEED_COUNT),10000)
 
 RELEASE ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 DIST_DIR ?= dist

@@ -71,7 +71,7 @@ func TestEquallySlowDisksCauseNoElectionAndAllowOne(t *testing.T) {
 		for _, node := range r.realm.Nodes {
 			node.SyncLatency = latency
 		}
-		r.repeatAction(50*time.Millisecond, func() { r.propose(e, 0) })
+		r.Repeat(50*time.Millisecond, func() { r.propose(e, 0) })
 		r.RunFor(time.Minute)
 		require.Equal(t, term, a.Status().Term)
 		a.Kill()
@@ -117,12 +117,12 @@ func TestFollowersCutOffFromTheLeaderDoNotDisruptIt(t *testing.T) {
 
 func TestLogStaysBoundedAndAFollowerConvergesUnderLoad(t *testing.T) {
 	const commandBytes, checkpointBytes = 1000, 100_000
-	r := newRealmTest(t, *firstSeedFlag)
+	r := newRealmTest(t, *simulation.FirstSeed)
 	r.realm.Config.CheckpointBytes = checkpointBytes
 	nodes := r.foundRealm(3)
 	leader, follower := nodes[0], nodes[2]
 	follower.Kill()
-	r.repeatAction(10*time.Millisecond, func() {
+	r.Repeat(10*time.Millisecond, func() {
 		r.propose(leader, commandBytes)
 		require.Less(t, leader.Status().LogBytes, int64(4*checkpointBytes))
 		require.Less(t, leader.FS.UsedBytes(), int64(4*checkpointBytes))
@@ -170,7 +170,7 @@ func TestOverloadIsRefusedAtOnce(t *testing.T) {
 
 func TestWrongClockDoesNotWinAgainstASinglePeer(t *testing.T) {
 	for _, offset := range []time.Duration{-year, year} {
-		r := newRealmTest(t, *firstSeedFlag)
+		r := newRealmTest(t, *simulation.FirstSeed)
 		nodes := r.foundRealm(3)
 		for _, wrongClock := range nodes[:2] {
 			cutPower(nodes...)

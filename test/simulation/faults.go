@@ -25,6 +25,8 @@ const (
 type Faults struct {
 	Realm        *Realm
 	MaxLossCount int
+	// IsRebuilding, if set, reports whether a node still lacks lost data from outside its Raft log.
+	IsRebuilding func(*Node) bool
 
 	backups map[*Node][]*vfs.Memory
 }
@@ -147,11 +149,28 @@ func (f *Faults) dropLargeMessages(from *Node) {
 	}
 }
 
+// HasLostData reports whether node counts toward MaxLossCount.
+func (f *Faults) HasLostData(node *Node) bool {
+	return node.DataLost || f.IsRebuilding != nil && f.IsRebuilding(node)
+}
+
+// RepairMajority repairs a bare majority of members that has lost no data, and the links within it.
+func (f *Faults) RepairMajority(members []*Node) []*Node {
+	majority := DrawItems(f.Realm.Scheduler, len(members)/2+1, slices.DeleteFunc(slices.Clone(members), f.HasLostData))
+	for _, node := range majority {
+		node.Repair()
+		for _, other := range majority {
+			f.Realm.Network.Unblock(node.Name, other.Name)
+		}
+	}
+	return majority
+}
+
 // CanLoseData reports whether the bound allows node to lose data now.
 func (f *Faults) CanLoseData(node *Node) bool {
 	lossCount := 0
 	for _, other := range f.Realm.Nodes {
-		if other.DataLost || other == node {
+		if f.HasLostData(other) || other == node {
 			lossCount++
 		}
 	}

@@ -19,7 +19,7 @@ func (r *realmTest) changeMembership(operation wire.Operation, member *simulatio
 }
 
 func TestRemovalThatLeavesNoHealthyMajorityIsRefused(t *testing.T) {
-	r := newRealmTest(t, *firstSeedFlag)
+	r := newRealmTest(t, *simulation.FirstSeed)
 	nodes := r.foundRealm(3)
 	nodes[2].Kill()
 	r.RunFor(time.Second)
@@ -31,7 +31,7 @@ func TestRemovalThatLeavesNoHealthyMajorityIsRefused(t *testing.T) {
 }
 
 func TestPromotedLearnerSurvivesAnImmediatePowerLoss(t *testing.T) {
-	r := newRealmTest(t, *firstSeedFlag)
+	r := newRealmTest(t, *simulation.FirstSeed)
 	r.foundRealm(1)
 	learner := r.realm.AddNodes(1)[0]
 	learner.Start()
@@ -49,7 +49,7 @@ func TestPromotedLearnerSurvivesAnImmediatePowerLoss(t *testing.T) {
 }
 
 func TestElectionDoesNotNeedARemovedNode(t *testing.T) {
-	r := newRealmTest(t, *firstSeedFlag)
+	r := newRealmTest(t, *simulation.FirstSeed)
 	nodes := r.foundRealm(4)
 	survivors, removed, commitIndex := nodes[1:3], nodes[3], uint64(nodes[0].Status().CommitIndex)
 	// Only the removed node learns that its removal is committed.

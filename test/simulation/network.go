@@ -57,3 +57,11 @@ func (n *Network) drawDelay() time.Duration {
 	}
 	return n.Latency + n.scheduler.DrawDuration(n.Latency)
 }
+
+// DrawConditions selects the latency and the probabilities at random.
+func (n *Network) DrawConditions() {
+	n.Latency = DrawItem(n.scheduler, 100*time.Microsecond, 5*time.Millisecond)
+	n.LossProbability = DrawItem(n.scheduler, 0, 0.01)
+	n.DuplicateProbability = DrawItem(n.scheduler, 0, 0.02)
+	n.DelayProbability, n.MaxDelay = DrawItem(n.scheduler, 0, 0.02), 2*time.Second
+}

@@ -14,7 +14,8 @@ import (
 // DefaultSyncLatency is the Node.SyncLatency of a healthy disk.
 const DefaultSyncLatency = 4 * time.Millisecond
 
-var errPowerLoss = errors.New("simulated power loss")
+// ErrPowerLoss is returned by a disk operation during which the power fails, and by all later ones.
+var ErrPowerLoss = errors.New("simulated power loss")
 
 // Node is a machine: a disk, a wall clock and at most one process.
 type Node struct {
@@ -84,10 +85,13 @@ func (n *Node) Start() {
 }
 
 // CheckError reports whether the process continues after an operation that
-// returned err. An armed power loss crashes the node; any other error is a violation.
+// returned err. An armed power loss crashes the node, EIO ends the process, and
+// any other error is a violation.
 func (n *Node) CheckError(err error) bool {
-	if errors.Is(err, errPowerLoss) {
+	if errors.Is(err, ErrPowerLoss) {
 		n.CutPower()
+	} else if errors.Is(err, syscall.EIO) {
+		n.Kill()
 	} else if err != nil {
 		n.realm.Scheduler.Failf("node %s: %w", n.Name, err)
 	}
@@ -113,7 +117,20 @@ func (n *Node) CutPower() { n.process, n.FS = nil, n.FS.Crash(n.realm.Scheduler.
 func (n *Node) ArmPowerLoss(operationCount int) {
 	n.FS.SetHook(func(vfs.Operation, string) error {
 		if operationCount--; operationCount < 0 {
-			return errPowerLoss
+			return ErrPowerLoss
+		}
+		return nil
+	})
+}
+
+// ArmIOError makes one call of operation return EIO, after skipCount further calls.
+func (n *Node) ArmIOError(operation vfs.Operation, skipCount int) {
+	n.FS.SetHook(func(current vfs.Operation, _ string) error {
+		if current != operation {
+			return nil
+		}
+		if skipCount--; skipCount == -1 {
+			return syscall.EIO
 		}
 		return nil
 	})

@@ -17,7 +17,7 @@ const (
 	taskLatency   = 500 * time.Microsecond
 )
 
-// ErrWouldBlock is returned by a simulated Install that must wait. The call is repeated until it is canceled.
+// ErrWouldBlock is returned by a method of a simulated state machine that must wait. The call is repeated.
 var ErrWouldBlock = errors.New("the operation would block")
 
 // process is one boot of a Node. It does with events what consensus.Node does with goroutines.
@@ -124,10 +124,12 @@ func (p *process) startTask() {
 		return
 	case core.TaskApply:
 		if len(task.Entries) > 0 {
-			p.node.CheckError(p.machine.Apply(task.Entries))
+			p.retryWhileBlocked(func() error { return p.machine.Apply(task.Entries) }, p.finishTask)
+			return
 		}
 	case core.TaskCheckpoint:
 		p.startCheckpoint()
+		return
 	case core.TaskCheckpointRecorded:
 		p.machine.CheckpointRecorded(task.Manifest)
 	case core.TaskInstall:
@@ -142,17 +144,26 @@ func (p *process) finishTask() {
 	p.after(p.scheduler.DrawDuration(taskLatency), func() { p.step(p.core.FinishTask) })
 }
 
+// retryWhileBlocked repeats operation after ErrWouldBlock, and calls next after its success.
+func (p *process) retryWhileBlocked(operation func() error, next func()) {
+	if err := operation(); errors.Is(err, ErrWouldBlock) {
+		p.after(retryInterval, func() { p.retryWhileBlocked(operation, next) })
+	} else if p.node.CheckError(err) {
+		next()
+	}
+}
+
 func (p *process) startCheckpoint() {
-	manifest, sync, err := p.machine.Checkpoint()
-	p.after(p.scheduler.DrawDuration(3*p.node.SyncLatency), func() {
-		if err == nil {
-			err = sync()
-		}
-		if errors.Is(err, syscall.ENOSPC) {
-			p.step(p.core.AbortCheckpoint)
-		} else if p.node.CheckError(err) {
-			p.step(func() { p.core.FinishCheckpoint(manifest) })
-		}
+	var manifest []byte
+	var sync func() error
+	p.retryWhileBlocked(func() (err error) {
+		manifest, sync, err = p.machine.Checkpoint()
+		return err
+	}, func() {
+		p.after(p.scheduler.DrawDuration(3*p.node.SyncLatency), func() {
+			p.retryWhileBlocked(sync, func() { p.step(func() { p.core.FinishCheckpoint(manifest) }) })
+		})
+		p.finishTask()
 	})
 }
 

@@ -1,9 +1,6 @@
 package simulation_test
 
 import (
-	"flag"
-	"fmt"
-	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -16,23 +13,8 @@ import (
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
-var (
-	firstSeedFlag = flag.Uint64("simulation.seed", 1, "first seed")
-	seedCountFlag = flag.Uint64("simulation.count", 40, "count of seeds")
-)
-
 func TestConsensusSurvivesRandomFaults(t *testing.T) {
-	for seed := *firstSeedFlag; seed < *firstSeedFlag+*seedCountFlag; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			t.Parallel()
-			defer func() {
-				if value := recover(); value != nil {
-					t.Errorf("seed %d: panic: %v\n%s", seed, value, debug.Stack())
-				}
-			}()
-			runRandomFaults(t, seed)
-		})
-	}
+	simulation.RunSeeds(t, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
 }
 
 func TestOneSeedGivesOneRun(t *testing.T) {
@@ -55,20 +37,16 @@ func runRandomFaults(t *testing.T, seed uint64) *randomRun {
 	r := &randomRun{realmTest: newRealmTest(t, seed)}
 	r.realm.Config.CheckpointEntries = simulation.DrawItem(r.Scheduler, 8, 40, 1000)
 	r.fetchCount = simulation.DrawItem(r.Scheduler, 30, 1000)
-	network := r.realm.Network
-	network.Latency = simulation.DrawItem(r.Scheduler, 100*time.Microsecond, 5*time.Millisecond)
-	network.LossProbability = simulation.DrawItem(r.Scheduler, 0, 0.01)
-	network.DuplicateProbability = simulation.DrawItem(r.Scheduler, 0, 0.02)
-	network.DelayProbability, network.MaxDelay = simulation.DrawItem(r.Scheduler, 0, 0.02), 2*time.Second
+	r.realm.Network.DrawConditions()
 	r.members = r.realm.AddNodes(simulation.DrawItem(r.Scheduler, 1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 7))
 	r.faults = &simulation.Faults{Realm: r.realm}
 
 	r.foundUnderFaults()
 	r.faults.MaxLossCount = (len(r.members) - 1) / 2
 	if wrongClock := simulation.DrawItem(r.Scheduler, r.members...); len(r.members) >= 3 {
-		r.repeatAction(3*time.Second, func() { wrongClock.ClockOffset = simulation.DrawItem(r.Scheduler, -year, 0, year) })
+		r.Repeat(3*time.Second, func() { wrongClock.ClockOffset = simulation.DrawItem(r.Scheduler, -year, 0, year) })
 	}
-	stopLoad := r.repeatAction(50*time.Millisecond, r.sendRequests)
+	stopLoad := r.Repeat(50*time.Millisecond, r.sendRequests)
 	for range 2 {
 		simulation.DrawItem(r.Scheduler, r.runAnyFaults, r.runRollbacks, r.replaceMember)()
 	}
@@ -93,7 +71,7 @@ func (r *randomRun) sendRequests() {
 
 // runEpisode calls inject repeatedly, and returns once the restarts that it scheduled have happened.
 func (r *randomRun) runEpisode(maxDuration time.Duration, inject func()) {
-	stop := r.repeatAction(simulation.DrawItem(r.Scheduler, 30*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond), inject)
+	stop := r.Repeat(simulation.DrawItem(r.Scheduler, 30*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond), inject)
 	r.RunFor(r.DrawDuration(maxDuration))
 	stop()
 	r.RunFor(simulation.MaxFaultDelay)
@@ -102,7 +80,7 @@ func (r *randomRun) runEpisode(maxDuration time.Duration, inject func()) {
 
 func (r *randomRun) foundUnderFaults() {
 	startNodes(r.members...)
-	stop := r.repeatAction(200*time.Millisecond, func() {
+	stop := r.Repeat(200*time.Millisecond, func() {
 		for _, node := range r.members {
 			if node.IsResponsive() && r.DrawBool(0.4) {
 				node.Step(func(c *core.Core) { c.Found(nil) })
@@ -137,20 +115,13 @@ func (r *randomRun) runAnyFaults() {
 	})
 }
 
-func (r *randomRun) drawMembers(count int, candidates []*simulation.Node) (drawn []*simulation.Node) {
-	for _, index := range r.Random.Perm(len(candidates))[:count] {
-		drawn = append(drawn, candidates[index])
-	}
-	return drawn
-}
-
 func (r *randomRun) runRollbacks() {
 	if r.faults.MaxLossCount == 0 {
 		return
 	}
 	r.repairRealm()
 	r.RunFor(3 * time.Second)
-	victims := r.drawMembers(r.faults.MaxLossCount, r.members)
+	victims := simulation.DrawItems(r.Scheduler, r.faults.MaxLossCount, r.members)
 	r.runEpisode(15*time.Second, func() { r.faults.InjectRollback(victims) })
 	r.repairRealm()
 }
@@ -162,7 +133,7 @@ func (r *randomRun) replaceMember() {
 	}
 	added, removed := simulation.ExcludeNodes(r.realm.Nodes, r.members...)[0], simulation.DrawItem(r.Scheduler, r.members...)
 	operations, stage := []wire.Operation{wire.OperationAdd, wire.OperationPromote, wire.OperationRemove}, 0
-	stop := r.repeatAction(300*time.Millisecond, func() {
+	stop := r.Repeat(300*time.Millisecond, func() {
 		node := simulation.DrawItem(r.Scheduler, r.realm.Nodes...)
 		if !node.IsResponsive() || !node.Status().Confirmed {
 			return
@@ -201,20 +172,13 @@ func findReplacementStage(members []api.Member, added, removed string) int {
 
 // requireProgressOfMajority repairs a bare majority and its links. The other nodes are stopped or keep their faults.
 func (r *randomRun) requireProgressOfMajority() {
-	intact := slices.DeleteFunc(slices.Clone(r.members), func(node *simulation.Node) bool { return node.DataLost })
-	majority := r.drawMembers(len(r.members)/2+1, intact)
-	for _, node := range majority {
-		node.Repair()
-		for _, other := range majority {
-			r.realm.Network.Unblock(node.Name, other.Name)
-		}
-	}
+	majority := r.faults.RepairMajority(r.members)
 	if r.DrawBool(0.5) {
 		cutPower(simulation.ExcludeNodes(r.realm.Nodes, majority...)...)
 		r.waitUntilServing(majority...)
 	}
 	first, hasProgress := len(r.proposals), false
-	stop := r.repeatAction(200*time.Millisecond, func() {
+	stop := r.Repeat(200*time.Millisecond, func() {
 		hasProgress = slices.ContainsFunc(r.proposals[first:], func(p *proposal) bool { return p.isAcknowledged() && len(p.command) > simulation.SmallMessageBytes })
 	})
 	defer stop()

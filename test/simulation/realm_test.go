@@ -2,8 +2,6 @@ package simulation_test
 
 import (
 	"encoding/binary"
-	"flag"
-	"log/slog"
 	"testing"
 	"time"
 
@@ -14,8 +12,6 @@ import (
 	"github.com/kolvana/realmlog/internal/storage/wal"
 	"github.com/kolvana/realmlog/test/simulation"
 )
-
-var traceFlag = flag.Bool("simulation.trace", false, "print the log of every simulated node")
 
 const (
 	// recoveryTimeout bounds the virtual time that a repaired realm may need.
@@ -46,14 +42,7 @@ func newRealmTest(t *testing.T, seed uint64) *realmTest {
 			return &prefixMachine{test: r, node: node}, nil
 		},
 	}
-	if *traceFlag {
-		r.realm.Config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
-			if attribute.Key == slog.TimeKey {
-				return slog.Duration(slog.TimeKey, r.Now())
-			}
-			return attribute
-		}}))
-	}
+	r.realm.Config.Logger = simulation.NewLogger(t, r.Scheduler)
 	t.Cleanup(func() {
 		if r.Err() != nil {
 			t.Errorf("seed %d: %v", seed, r.Err())
@@ -155,18 +144,4 @@ func (r *realmTest) startRead(node *simulation.Node) {
 		}
 	}
 	checkOutcome()
-}
-
-// repeatAction calls action at random intervals with the given mean until stop is called.
-func (r *realmTest) repeatAction(meanInterval time.Duration, action func()) (stop func()) {
-	stopped := false
-	var runOnce func()
-	runOnce = func() {
-		if !stopped {
-			action()
-			r.After(r.DrawDuration(2*meanInterval), runOnce)
-		}
-	}
-	runOnce()
-	return func() { stopped = true }
 }

@@ -18,7 +18,7 @@ const gracePeriod = 5 * time.Second
 
 // foundFiveNodes returns a realm whose leader is a.
 func foundFiveNodes(t *testing.T) (r *realmTest, a, b, c, d, e *simulation.Node) {
-	r = newRealmTest(t, *firstSeedFlag)
+	r = newRealmTest(t, *simulation.FirstSeed)
 	nodes := r.foundRealm(5)
 	return r, nodes[0], nodes[1], nodes[2], nodes[3], nodes[4]
 }
@@ -179,7 +179,7 @@ func TestRestartNeedsNoGracePeriodOrElection(t *testing.T) {
 
 func TestRealmResumesAfterAllDirectoriesAreCopied(t *testing.T) {
 	for _, nodeCount := range []int{1, 3, 5} {
-		r := newRealmTest(t, *firstSeedFlag)
+		r := newRealmTest(t, *simulation.FirstSeed)
 		nodes := r.foundRealm(nodeCount)
 		r.commit(nodes[0])
 		for _, node := range nodes {
@@ -193,7 +193,7 @@ func TestRealmResumesAfterAllDirectoriesAreCopied(t *testing.T) {
 func startFounding(c *core.Core) *core.Future { return c.Found(nil) }
 
 func TestConcurrentFoundingHasOneWinner(t *testing.T) {
-	r := newRealmTest(t, *firstSeedFlag)
+	r := newRealmTest(t, *simulation.FirstSeed)
 	nodes := r.realm.AddNodes(5)
 	startNodes(nodes...)
 	var futures []*core.Future
@@ -210,7 +210,7 @@ func TestConcurrentFoundingHasOneWinner(t *testing.T) {
 }
 
 func TestFoundingNeedsEveryMemberReachableEmptyAndEquallyConfigured(t *testing.T) {
-	r := newRealmTest(t, *firstSeedFlag)
+	r := newRealmTest(t, *simulation.FirstSeed)
 	nodes := r.realm.AddNodes(3)
 	startNodes(nodes[:2]...)
 	require.ErrorContains(t, r.awaitFuture(nodes[1], startFounding), `unavailable: node "site-3"`)
@@ -231,7 +231,7 @@ func TestFoundingNeedsEveryMemberReachableEmptyAndEquallyConfigured(t *testing.T
 }
 
 func TestNodeOfAnotherRealmIDIsNeverMixedIn(t *testing.T) {
-	earlier := newRealmTest(t, *firstSeedFlag+1)
+	earlier := newRealmTest(t, *simulation.FirstSeed+1)
 	earlier.commit(earlier.foundRealm(5)[0])
 	r, a, b, c, d, e := foundFiveNodes(t)
 	newMachine := r.realm.NewMachine

@@ -46,6 +46,20 @@ func (s *Scheduler) After(delay time.Duration, action func()) {
 	heap.Push(&s.events, &event{time: s.now + delay, sequence: s.eventCount, action: action})
 }
 
+// Repeat calls action now, and then at random intervals with the given mean until stop is called.
+func (s *Scheduler) Repeat(meanInterval time.Duration, action func()) (stop func()) {
+	stopped := false
+	var runOnce func()
+	runOnce = func() {
+		if !stopped {
+			action()
+			s.After(s.DrawDuration(2*meanInterval), runOnce)
+		}
+	}
+	runOnce()
+	return func() { stopped = true }
+}
+
 // RunUntil runs events until condition holds. It returns false after timeout or Failf.
 func (s *Scheduler) RunUntil(timeout time.Duration, condition func() bool) bool {
 	for deadline := s.now + timeout; s.err == nil; {
@@ -88,6 +102,14 @@ func (s *Scheduler) DrawDuration(limit time.Duration) time.Duration {
 
 // DrawItem returns a random element of items.
 func DrawItem[T any](s *Scheduler, items ...T) T { return items[s.Random.IntN(len(items))] }
+
+// DrawItems returns count different elements of items, in random order.
+func DrawItems[T any](s *Scheduler, count int, items []T) (drawn []T) {
+	for _, index := range s.Random.Perm(len(items))[:count] {
+		drawn = append(drawn, items[index])
+	}
+	return drawn
+}
 
 type event struct {
 	time     time.Duration
