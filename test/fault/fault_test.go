@@ -20,7 +20,7 @@ var (
 )
 
 func init() {
-	// With these batches, indexes are flushed to files every quarter of an hour.
+	// With these batches, indexes are flushed to files about every 20 minutes.
 	soakPlan.BuildRequestsPerSecond, soakPlan.BatchEvents = 4, 16
 	soakPlan.RegisterFlags(flag.CommandLine)
 	flag.DurationVar(&soakPlan.duration, "duration", 0, "time during which faults start; 0 skips TestSoak")

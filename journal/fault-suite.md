@@ -1,0 +1,86 @@
+# Fault suite
+
+## Problem
+
+The unit tests and the simulation share their authors' assumptions, and neither runs the client, the two APIs, real
+sockets or real files. The promises needed a check that sees only what clients see. `test/checker` was written apart
+from the product, from the promises and the public API, and imports only `api`.
+
+## Promises
+
+docs/guarantees.md has their limits. The names are those of the checks.
+
+| Source | Promise | Checks |
+| --- | --- | --- |
+| Customer | An acknowledged append survives any minority. | `durability` |
+| Customer | Versions have no gaps and one order everywhere. | `gapless`, `one_order` |
+| Customer | A wrong expected version is refused. A retry is never a copy. | `linearizability`, `no_duplicate` |
+| Customer | A reachable majority accepts appends. An unreachable owner never acknowledges. | `availability`, `ownership` |
+| Customer | Remote readers see a prefix. Headquarters replays everything. | `remote_prefix`, `delivery` |
+| Customer | One terminal event per run. One live run per want, and by design per partition. | `one_run_outcome`, `one_live_run` |
+| Design | A refusal wrote nothing and never will. Only documented errors occur. | `refusal`, `no_phantom`, `error_codes` |
+| Design | Appends are atomic. Seals are final. | `atomicity`, `seal` |
+| Design | Own reads and refusals are linearizable. Remote reads never move backwards. | `linearizability`, `monotonic_reads` |
+| Design | Merged cursors hold on every node. Subscriptions have no gap. | `merged_order`, `subscription` |
+| Design | Commit times never decrease and ignore one wrong clock. | `commit_time` |
+
+Not checked on histories: how promptly an unreachable owner is refused, time filters, filters on the merged order,
+backward replays, job processes (only their events), membership changes and restores. Process kills keep the page cache,
+so a missing fsync is invisible here.
+
+## Decisions
+
+**Each attempt signs its events.** Metadata may differ between retries, so it carries the operation's ID. The final log
+then says which attempt wrote each event. That makes "a refusal wrote nothing" exact although a later retry stores the
+same IDs, and removes every unknown outcome from the search.
+
+**The final log is the reference.** A read is recorded as position ranges with a sum of event hashes, and must equal
+what the final log predicts for its request. Rounds that heal and check every minute were rejected on paper: the network
+would be whole once a minute. Instead operations are streamed from disk, in groups of three streams that end after 100
+operations. The price is that a wrong answer is reported only at the end, and that the check's memory grows with the
+largest realms' events. A history took 9.6 MB for 54,000 events.
+
+**Porcupine needed pruning.** The first model had the stream lengths as its state, and I expected groups of 100
+operations to be trivial. In the first run, groups of 54, 68 and 83 operations were undecided after 2 minutes each, and
+one 20 s plan was still being checked after 9 minutes. During an outage dozens of reads and refusals are concurrent;
+after one premature write the search tries all their subsets. Writes now go in log order, and a write is illegal while
+it precedes an operation that no later state explains. The same plan then took 25 s including its 20 s of load. A
+timeout of the search counts as a violation.
+
+**A fault stays until the realm acknowledges.** With only a bound on the gap between acknowledgements, any fault shorter
+than the bound could hide a stuck realm. Three of four minority faults now last until a new append succeeds.
+
+## Planted bugs
+
+Each was planted in a copy of the product. One run each, on a loaded machine.
+
+| Bug | Random faults, 20 s | After aiming the faults |
+| --- | --- | --- |
+| Read without ReadIndex | `linearizability`, `monotonic_reads` | |
+| Event IDs are checked for the last 500 positions only | `no_duplicate`, `linearizability` | |
+| Commit times use the leader's own clock | `commit_time` | |
+| A forwarded append without an answer is called `owner_unreachable` | missed | `refusal` in the 20 s plan |
+| The client reports its last refusal after an unknown attempt | missed | `refusal` in 50 s of outages; still missed by the 20 s plan |
+| A known-damaged node votes | missed | `TestEmptyOldAndLaggingNodesWaitForTheNodeWithTheLastCopy`; in 50 s of disk faults and outages, a node never recovered; still missed by the 20 s plan |
+
+The misses had one cause: the dangerous state lasts milliseconds or needs three faults in order, so random timing rarely
+meets it. Three faults now aim at those states. A link loses one direction for a second before it is cut. Disks are
+slowed before a majority is killed. Two nodes lag, two others lose their disks, and the fifth stays down past the grace
+period. That last case was also missing from the scripted tests.
+
+## Results
+
+No violation by the product was found. The only wrong reports came from the checker: the undecided searches above, and
+its HTTP client taking `"metadata": null` for stored bytes. The host had 32 cores and a load average of 80 to 270.
+
+| Seed | Nodes | Faults for | Faults | Events | Longest time without an acknowledgement |
+| --- | --- | --- | --- | --- | --- |
+| 1408837859 | 20 | 100 s | 235 | 93,122 | 2.7 s |
+| 3077913174 | 20 | 100 s | 255 | 91,383 | 4.5 s |
+| 1255596615, many large events | 10 | 180 s | 421 | 80,715 | 4.1 s |
+| 1200535270, disks, outages, clocks and links | 10 | 180 s | 270 | 317,074 | 1.4 s |
+| 3595859038, with aimed faults | 20 | 150 s | 302 | 320,991 | 4.7 s |
+| 1360274934, kills and links | 205 | 40 s | 112 | 171,458 | 1.6 s |
+
+None of these runs reached the 524,288 events per log at which an index is first written to a file. The scripted damage
+test does, and a default soak does after about 20 minutes.
