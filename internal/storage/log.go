@@ -24,8 +24,6 @@ type Options struct {
 	IndexIDs bool
 	// TruncateAfter, if not nil, makes Open remove the events above that position.
 	TruncateAfter *api.Position
-	// SegmentBytes is as in eventlog.Options.
-	SegmentBytes int64
 
 	// hashID replaces index.HashID, to force collisions in tests.
 	hashID func(stream, canonicalID string) uint64
@@ -53,7 +51,7 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	if options.Resources == nil {
 		options.Resources = NewResources(ResourceOptions{})
 	}
-	events, err := eventlog.Open(fs, directory, eventlog.Options{Cache: options.Resources.blocks, SegmentBytes: options.SegmentBytes})
+	events, err := eventlog.Open(fs, directory, eventlog.Options{Cache: options.Resources.blocks, SegmentBytes: options.Resources.segmentBytes})
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,8 @@ import (
 type ResourceOptions struct {
 	// BlockCacheBytes bounds the cache of decoded blocks. The default is 32 MiB.
 	BlockCacheBytes int64
+	// SegmentBytes is as in eventlog.Options.
+	SegmentBytes int64
 	// ReadConcurrency bounds the goroutines that decode blocks for one read. With
 	// 1, as a simulation needs, none is started. The default is half of the
 	// cores, from 2 to 8.
@@ -25,6 +27,7 @@ type Resources struct {
 	blocks          *eventlog.Cache
 	indexes         *index.Resources
 	readConcurrency int
+	segmentBytes    int64
 }
 
 // NewResources returns Resources that allocate memory only as it is needed.
@@ -32,6 +35,7 @@ func NewResources(options ResourceOptions) *Resources {
 	return &Resources{
 		blocks:          eventlog.NewCache(cmp.Or(options.BlockCacheBytes, 32<<20)),
 		indexes:         index.NewResources(options.Index),
+		segmentBytes:    options.SegmentBytes,
 		readConcurrency: cmp.Or(options.ReadConcurrency, min(8, max(2, runtime.GOMAXPROCS(0)/2))),
 	}
 }

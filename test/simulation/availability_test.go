@@ -173,9 +173,9 @@ func TestWrongClockDoesNotWinAgainstASinglePeer(t *testing.T) {
 		r := newRealmTest(t, *simulation.FirstSeed)
 		nodes := r.foundRealm(3)
 		for _, wrongClock := range nodes[:2] {
-			cutPower(nodes...)
+			simulation.CutPower(nodes...)
 			wrongClock.ClockOffset = offset
-			startNodes(nodes[:2]...)
+			simulation.StartNodes(nodes[:2]...)
 			r.waitUntilServing(nodes[:2]...)
 			r.commit(wrongClock)
 			require.WithinDuration(t, r.WallTime(), r.history[len(r.history)-1].time, time.Second)

@@ -102,6 +102,7 @@ func (f *Faults) rollBackLatestCopies(victims []*Node) {
 		f.cutAllPower()
 		for _, victim := range victims {
 			victim.FS, victim.DataLost = images[victim], true
+			victim.DataLossCount++
 		}
 	})
 }
@@ -184,6 +185,7 @@ func (f *Faults) loseData(node *Node, damages ...func(*Node) error) {
 	}
 	node.CutPower()
 	node.DataLost = true
+	node.DataLossCount++
 	node.CheckError(DrawItem(f.Realm.Scheduler, damages...)(node))
 	if f.Realm.Scheduler.DrawBool(0.2) {
 		node.ArmPowerLoss(f.Realm.Scheduler.Random.IntN(20))

@@ -57,10 +57,10 @@ func TestElectionDoesNotNeedARemovedNode(t *testing.T) {
 		return to != removed && to != nodes[0] && (message.Control != nil || message.Raft.GetCommit() > commitIndex)
 	}
 	require.Empty(t, r.changeMembership(wire.OperationRemove, removed))
-	cutPower(survivors...)
+	simulation.CutPower(survivors...)
 	r.RunFor(2 * time.Second)
-	cutPower(nodes...)
+	simulation.CutPower(nodes...)
 	r.realm.Intercept = nil
-	startNodes(nodes[1:]...)
+	simulation.StartNodes(nodes[1:]...)
 	r.waitUntilServing(survivors...)
 }

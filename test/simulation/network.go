@@ -45,13 +45,14 @@ func (n *Network) Send(from, to string, byteCount int, deliver func()) {
 	if !n.CanDeliver(from, to, byteCount) || n.scheduler.DrawBool(n.LossProbability) {
 		return
 	}
-	n.scheduler.After(n.drawDelay(), deliver)
+	n.scheduler.After(n.DrawDelay(), deliver)
 	if n.scheduler.DrawBool(n.DuplicateProbability) {
-		n.scheduler.After(n.drawDelay(), deliver)
+		n.scheduler.After(n.DrawDelay(), deliver)
 	}
 }
 
-func (n *Network) drawDelay() time.Duration {
+// DrawDelay returns the time that one message takes.
+func (n *Network) DrawDelay() time.Duration {
 	if n.scheduler.DrawBool(n.DelayProbability) {
 		return n.Latency + n.scheduler.DrawDuration(n.MaxDelay)
 	}

@@ -30,6 +30,8 @@ type Node struct {
 	ClockOffset time.Duration
 	// DataLost is set with a disk fault. It is cleared once the node has durably caught up.
 	DataLost bool
+	// DataLossCount is the count of disk faults that Faults has injected.
+	DataLossCount int
 	// BootCount is the count of processes started so far.
 	BootCount int
 
@@ -63,6 +65,34 @@ func (n *Node) Step(input func(*core.Core)) {
 
 // After schedules action in the running process: a pause delays it and a crash cancels it.
 func (n *Node) After(delay time.Duration, action func()) { n.process.after(delay, action) }
+
+// AfterFuture calls action in the running process soon after future is resolved.
+func (n *Node) AfterFuture(future *core.Future, action func(error)) {
+	delay := 100 * time.Microsecond
+	var poll func()
+	poll = func() {
+		if delay += delay / 2; IsResolved(future) {
+			action(future.Err())
+		} else {
+			n.After(delay, poll)
+		}
+	}
+	n.After(0, poll)
+}
+
+// StartNodes calls Start on each of nodes.
+func StartNodes(nodes ...*Node) {
+	for _, node := range nodes {
+		node.Start()
+	}
+}
+
+// CutPower calls CutPower on each of nodes.
+func CutPower(nodes ...*Node) {
+	for _, node := range nodes {
+		node.CutPower()
+	}
+}
 
 // Start boots the node unless it is running. It stays down if it loses power or finds its disk full.
 func (n *Node) Start() {

@@ -14,7 +14,7 @@ import (
 )
 
 func TestConsensusSurvivesRandomFaults(t *testing.T) {
-	simulation.RunSeeds(t, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
+	simulation.RunSeeds(t, 40, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
 }
 
 func TestOneSeedGivesOneRun(t *testing.T) {
@@ -79,7 +79,7 @@ func (r *randomRun) runEpisode(maxDuration time.Duration, inject func()) {
 }
 
 func (r *randomRun) foundUnderFaults() {
-	startNodes(r.members...)
+	simulation.StartNodes(r.members...)
 	stop := r.Repeat(200*time.Millisecond, func() {
 		for _, node := range r.members {
 			if node.IsResponsive() && r.DrawBool(0.4) {
@@ -129,7 +129,7 @@ func (r *randomRun) runRollbacks() {
 // replaceMember adds and promotes one node and removes another, through random nodes and during faults.
 func (r *randomRun) replaceMember() {
 	if len(r.realm.Nodes) == len(r.members) {
-		startNodes(r.realm.AddNodes(1)...)
+		simulation.StartNodes(r.realm.AddNodes(1)...)
 	}
 	added, removed := simulation.ExcludeNodes(r.realm.Nodes, r.members...)[0], simulation.DrawItem(r.Scheduler, r.members...)
 	operations, stage := []wire.Operation{wire.OperationAdd, wire.OperationPromote, wire.OperationRemove}, 0
@@ -174,7 +174,7 @@ func findReplacementStage(members []api.Member, added, removed string) int {
 func (r *randomRun) requireProgressOfMajority() {
 	majority := r.faults.RepairMajority(r.members)
 	if r.DrawBool(0.5) {
-		cutPower(simulation.ExcludeNodes(r.realm.Nodes, majority...)...)
+		simulation.CutPower(simulation.ExcludeNodes(r.realm.Nodes, majority...)...)
 		r.waitUntilServing(majority...)
 	}
 	first, hasProgress := len(r.proposals), false

@@ -43,35 +43,19 @@ func newRealmTest(t *testing.T, seed uint64) *realmTest {
 		},
 	}
 	r.realm.Config.Logger = simulation.NewLogger(t, r.Scheduler)
-	t.Cleanup(func() {
-		if r.Err() != nil {
-			t.Errorf("seed %d: %v", seed, r.Err())
-		}
-	})
+	simulation.ReportViolation(t, r.Scheduler, seed)
 	return r
 }
 
 // foundRealm adds nodeCount nodes and returns them once they serve, the leader first.
 func (r *realmTest) foundRealm(nodeCount int) []*simulation.Node {
 	nodes := r.realm.AddNodes(nodeCount)
-	startNodes(nodes...)
+	simulation.StartNodes(nodes...)
 	require.NoError(r.t, r.awaitFuture(nodes[0], func(c *core.Core) *core.Future { return c.Found(nil) }))
 	r.waitUntilServing(nodes...)
 	r.RunFor(2 * time.Second)
 	leader := r.realm.FindLeader()
 	return append([]*simulation.Node{leader}, simulation.ExcludeNodes(nodes, leader)...)
-}
-
-func startNodes(nodes ...*simulation.Node) {
-	for _, node := range nodes {
-		node.Start()
-	}
-}
-
-func cutPower(nodes ...*simulation.Node) {
-	for _, node := range nodes {
-		node.CutPower()
-	}
 }
 
 // isolateGroup replaces all link faults by a partition between group and the other nodes.
@@ -132,16 +116,10 @@ func (r *realmTest) commit(node *simulation.Node) time.Duration {
 
 // startRead verifies that a successful barrier covers everything that any node had applied before it.
 func (r *realmTest) startRead(node *simulation.Node) {
-	expectedLength, future := len(r.history), startFuture(node, (*core.Core).ReadBarrier)
-	var checkOutcome func()
-	delay := 100 * time.Microsecond
-	checkOutcome = func() {
-		if !simulation.IsResolved(future) {
-			delay += delay / 2
-			node.After(delay, checkOutcome)
-		} else if length := findMachine(node).length; future.Err() == nil && length < expectedLength {
+	expectedLength := len(r.history)
+	node.AfterFuture(startFuture(node, (*core.Core).ReadBarrier), func(err error) {
+		if length := findMachine(node).length; err == nil && length < expectedLength {
 			r.Failf("node %s read %d entries after %d had been applied", node.Name, length, expectedLength)
 		}
-	}
-	checkOutcome()
+	})
 }

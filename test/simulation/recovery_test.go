@@ -103,14 +103,14 @@ func TestStaleMajorityDoesNotOutvoteAnIntactNode(t *testing.T) {
 	image := c.FS.Clone()
 	r.isolateGroup(d, e)
 	r.commit(a)
-	cutPower(a, b, c, d, e)
+	simulation.CutPower(a, b, c, d, e)
 
 	r.realm.Network.Heal()
 	r.realm.Intercept = func(from, _ *simulation.Node, message wire.Message, _ func()) bool {
 		return from == a && message.Raft.GetType() == raftpb.MsgPreVote
 	}
 	restartOnDisk(c, image)
-	startNodes(a, d, e)
+	simulation.StartNodes(a, d, e)
 	r.RunFor(10 * gracePeriod)
 	require.False(t, c.Status().Damaged, "the rollback must have left no trace")
 	require.Nil(t, r.realm.FindLeader())
@@ -155,8 +155,8 @@ func TestTwoDamagedNodesAndALaggingOneElectNoLeader(t *testing.T) {
 func TestThreeNodesResumeAfterPowerLossOnAllFive(t *testing.T) {
 	r, a, b, c, d, e := foundFiveNodes(t)
 	r.commit(a)
-	cutPower(a, b, c, d, e)
-	startNodes(c, d, e)
+	simulation.CutPower(a, b, c, d, e)
+	simulation.StartNodes(c, d, e)
 	r.realm.WaitUntilServing(gracePeriod+2*time.Second, []*simulation.Node{c, d, e})
 	require.Len(t, r.history, findMachine(e).length)
 }
@@ -172,8 +172,8 @@ func TestRestartNeedsNoGracePeriodOrElection(t *testing.T) {
 	r.realm.WaitUntilServing(time.Second, []*simulation.Node{c})
 	require.Equal(t, term, a.Status().Term)
 
-	cutPower(a, b, c, d)
-	startNodes(a, b, c, d, e)
+	simulation.CutPower(a, b, c, d)
+	simulation.StartNodes(a, b, c, d, e)
 	r.realm.WaitUntilServing(time.Second, r.realm.Nodes)
 }
 
@@ -195,7 +195,7 @@ func startFounding(c *core.Core) *core.Future { return c.Found(nil) }
 func TestConcurrentFoundingHasOneWinner(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
 	nodes := r.realm.AddNodes(5)
-	startNodes(nodes...)
+	simulation.StartNodes(nodes...)
 	var futures []*core.Future
 	for _, node := range nodes[1:] {
 		futures = append(futures, startFuture(node, startFounding))
@@ -212,7 +212,7 @@ func TestConcurrentFoundingHasOneWinner(t *testing.T) {
 func TestFoundingNeedsEveryMemberReachableEmptyAndEquallyConfigured(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
 	nodes := r.realm.AddNodes(3)
-	startNodes(nodes[:2]...)
+	simulation.StartNodes(nodes[:2]...)
 	require.ErrorContains(t, r.awaitFuture(nodes[1], startFounding), `unavailable: node "site-3"`)
 
 	nodes[2].Config.Members = nodes[0].Config.Members[1:]

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -11,13 +12,13 @@ import (
 var (
 	// FirstSeed is the value of the flag -simulation.seed.
 	FirstSeed = flag.Uint64("simulation.seed", 1, "first seed")
-	seedCount = flag.Uint64("simulation.count", 40, "count of seeds")
+	seedCount = flag.Uint64("simulation.count", 0, "count of seeds; 0 selects the default of each test")
 	isTracing = flag.Bool("simulation.trace", false, "print the log of every simulated node")
 )
 
 // RunSeeds calls run in a parallel subtest for each seed that the flags select.
-func RunSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
-	for seed := *FirstSeed; seed < *FirstSeed+*seedCount; seed++ {
+func RunSeeds(t *testing.T, defaultCount uint64, run func(t *testing.T, seed uint64)) {
+	for seed := *FirstSeed; seed < *FirstSeed+cmp.Or(*seedCount, defaultCount); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			defer func() {
@@ -41,4 +42,13 @@ func NewLogger(t *testing.T, scheduler *Scheduler) *slog.Logger {
 		}
 		return attribute
 	}}))
+}
+
+// ReportViolation fails t at its end if scheduler has recorded a violation.
+func ReportViolation(t *testing.T, scheduler *Scheduler, seed uint64) {
+	t.Cleanup(func() {
+		if err := scheduler.Err(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	})
 }

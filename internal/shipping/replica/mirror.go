@@ -92,7 +92,7 @@ func (m *Mirror) ChooseWatermark(view *plan.View, quorum plan.Quorum) (machine.W
 	if stored.Fork != "" || state.log == nil || state.generation != origin.Generation || !view.IsProposer(origin) {
 		return machine.Watermark{}, false
 	}
-	mark, found := view.ChooseWatermark(origin, quorum, func(mark event.Mark) bool { return containsMark(state.log, mark) })
+	mark, found := view.ChooseWatermark(origin, quorum, func(mark event.Mark) bool { return state.log.Contains(mark) })
 	return machine.Watermark{Origin: origin.Realm, Generation: origin.Generation, Previous: origin.Watermark, Mark: mark}, found
 }
 
@@ -111,19 +111,11 @@ func (m *Mirror) reconcileLog(discard bool) (*storage.Log, machine.Origin, error
 		return nil, origin, err
 	}
 	state := mirrorState{log: log, generation: origin.Generation}
-	if previous := m.loadState(); previous.log == log && containsMark(log, previous.durable) {
+	if previous := m.loadState(); previous.log == log && log.Contains(previous.durable) {
 		state.syncedEnd, state.durable = previous.durable.Position, previous.durable
 	}
 	m.storeState(state)
 	return log, origin, nil
-}
-
-func containsMark(log *storage.Log, mark event.Mark) bool {
-	if mark.Position > log.End() {
-		return false
-	}
-	stored, err := log.MarkAt(mark.Position)
-	return err == nil && stored == mark
 }
 
 // NeedsSync reports whether Sync is due.

@@ -99,6 +99,12 @@ func (s *state) findSegment(position api.Position) Range {
 // End returns the position of the last event, or 0.
 func (l *Log) End() api.Position { return l.state.Load().end.Position }
 
+// Contains reports whether mark is known to be in the history of the log.
+func (l *Log) Contains(mark event.Mark) bool {
+	stored, err := l.MarkAt(mark.Position)
+	return err == nil && stored == mark
+}
+
 // SealedEnd returns the last position of the last sealed block, or 0.
 func (l *Log) SealedEnd() api.Position { return l.state.Load().sealedEnd() }
 

@@ -110,7 +110,7 @@ func (v *View) findSharedPrefix(history *History, mark event.Mark) (event.Mark, 
 	if err != nil {
 		return event.Mark{}, err
 	}
-	if !holdsMark(log, mark) {
+	if !log.Contains(mark) {
 		return event.Mark{}, fmt.Errorf("%w: realm %s lacks %v", ErrMirrorBehind, history.Realm, mark)
 	}
 	sharedCount := sort.Search(int(min(mark.Position, archive.committed)), func(index int) bool {

@@ -20,6 +20,7 @@ type WritableLog interface {
 	transfer.Sink
 	Append(events []api.Event) error
 	ReadBlock(position api.Position, columns eventlog.Columns) (*eventlog.Block, error)
+	Contains(mark event.Mark) bool
 	Damaged() []eventlog.Range
 	Truncate(after api.Position) error
 	Sync() (api.Position, error)

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
 )
 
@@ -50,19 +49,14 @@ func (s *Staging) runStep(step func() error) error {
 	return step()
 }
 
-func holdsMark(log WritableLog, mark event.Mark) bool {
-	local, err := log.MarkAt(mark.Position)
-	return err == nil && local == mark
-}
-
 // AddBlock adds the next block of the log with the given index in Manifest.Marks, and verifies its chain hash.
 func (s *Staging) AddBlock(logIndex int, raw []byte, header eventlog.Header) error {
 	log := s.logs[logIndex].Writable()
 	return s.runStep(func() error {
-		if holdsMark(log, header.End) {
+		if log.Contains(header.End) {
 			return nil
 		}
-		if !holdsMark(log, header.Previous) {
+		if !log.Contains(header.Previous) {
 			mismatch := api.Errorf(api.CodeUnavailable, "the backup continues from position %d of events that this node has not staged; repeat the restore", header.Previous.Position)
 			return errors.Join(mismatch, log.Truncate(0))
 		}

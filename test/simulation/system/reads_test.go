@@ -1,0 +1,204 @@
+package system
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/test/simulation"
+)
+
+// mergedEvent identifies the event at one cursor of a merged order.
+type mergedEvent struct {
+	origin   string
+	position api.Position
+}
+
+// findVisibleEnd returns how much of origin any node of r has applied.
+func (r *realm) findVisibleEnd(origin *realm) api.Position {
+	if origin == r {
+		return r.history.timedEnd
+	}
+	return r.watermarks[origin.name]
+}
+
+// startRead makes a random read. Unless it is stale, it must include everything that was visible in the realm at the call.
+func (s *server) startRead(origin *realm) {
+	isStale, minEnds := s.DrawBool(0.3), map[*realm]api.Position{}
+	for _, other := range s.realms {
+		if !isStale {
+			minEnds[other] = s.realm.findVisibleEnd(other)
+		}
+	}
+	s.schedule(s.realm.Network.DrawDelay(), func() {
+		s.admitRead(isStale, func(view *machine.View) {
+			check := readCheck{server: s, view: view, isStale: isStale, minEnds: minEnds}
+			err := simulation.DrawItem(s.Scheduler, check.readStream, check.readStream, check.replayOrigin, check.replayMerged)(origin)
+			if err == nil {
+				s.counts[fmt.Sprintf("read/stale=%t/remote=%t", isStale, origin != s.realm)]++
+			} else if !isCausedByFault(err) && (api.CodeOf(err) != api.CodeUnknownRealm || minEnds[origin] > 0) {
+				s.Failf("read error: node %s cannot read realm %s: %w", s.node.Name, origin.name, err)
+			}
+		})
+	})
+}
+
+func isCausedByFault(err error) bool {
+	return machine.IsBlocked(err) || errors.Is(err, syscall.EIO) || errors.Is(err, simulation.ErrPowerLoss)
+}
+
+// readCheck compares reads of view with the histories. Its methods return the error of the read.
+type readCheck struct {
+	*server
+	view    *machine.View
+	isStale bool
+	// minEnds has the position of each origin that view must include.
+	minEnds map[*realm]api.Position
+}
+
+// checkEvent also verifies that stored does not exceed the committed watermark.
+func (c readCheck) checkEvent(origin *realm, stored api.Event) {
+	origin.history.checkEvent(c.node.Name, stored)
+	if end := c.realm.findVisibleEnd(origin); stored.Position > end {
+		c.Failf("remote prefix: node %s shows position %d of realm %s, of which %d is committed", c.node.Name, stored.Position, origin.name, end)
+	}
+}
+
+func (c readCheck) readStream(origin *realm) error {
+	h := origin.history
+	request := api.ReadStreamRequest{Stream: h.drawStream(), Limit: 1 + c.Random.IntN(20), Stale: c.isStale}
+	if end := c.realm.findVisibleEnd(origin); end > 0 && c.DrawBool(0.7) {
+		request.Stream = h.eventAt(simulation.DrawItem(c.Scheduler, end, 1+api.Position(c.Random.IntN(int(end))))).Stream
+	}
+	positions := h.streams[request.Stream]
+	request.From = api.Version(c.Random.IntN(len(positions) + 1))
+	page, err := c.view.ReadStream(request)
+	if err != nil && api.CodeOf(err) != api.CodeNotFound {
+		return err
+	}
+	visibleCount := int(page.LastVersion) + 1
+	if visibleCount > len(positions) || len(page.Events) != min(request.Limit, max(0, visibleCount-int(request.From))) {
+		c.Failf("gapless: node %s answers %+v with %d events and the last version %d", c.node.Name, request, len(page.Events), page.LastVersion)
+	} else if visibleCount < len(positions) && positions[visibleCount] <= c.minEnds[origin] {
+		c.Failf("linearizable read: node %s ends %s at version %d, although the next was visible before the call", c.node.Name, request.Stream, page.LastVersion)
+	}
+	for index, stored := range page.Events {
+		if c.checkEvent(origin, stored); stored.Stream != request.Stream || stored.Version != request.From+api.Version(index) {
+			c.Failf("gapless: node %s answers %+v with %s at index %d", c.node.Name, request, formatEvent(stored), index)
+		}
+	}
+	return nil
+}
+
+func (c readCheck) replayOrigin(origin *realm) error {
+	h := origin.history
+	filter := simulation.DrawItem(c.Scheduler, api.Filter{}, api.Filter{Types: []string{"Alarm"}}, api.Filter{StreamPrefix: origin.name + "/sensor-1"})
+	after := c.drawCursor(api.Cursor(c.realm.findVisibleEnd(origin)))
+	page, err := c.view.ReadEvents(api.ReadEventsRequest{Realm: origin.name, After: after, Limit: 30, Filter: filter, Stale: c.isStale})
+	if err != nil {
+		return err
+	}
+	if page.End && api.Position(page.Cursor) < c.minEnds[origin] {
+		c.Failf("linearizable read: node %s ends realm %s at position %d, although %d was visible before the call", c.node.Name, origin.name, page.Cursor, c.minEnds[origin])
+	}
+	if page.End && page.Cursor > after && !h.eventAt(api.Position(page.Cursor)).EndsAppend {
+		c.Failf("atomicity: node %s ends realm %s at position %d, within an append", c.node.Name, origin.name, page.Cursor)
+	}
+	expected := slices.DeleteFunc(slices.Clone(h.events[after:page.Cursor]), func(stored api.Event) bool {
+		return !strings.HasPrefix(stored.Stream, filter.StreamPrefix) || filter.Types != nil && stored.Type != filter.Types[0]
+	})
+	if !slices.EqualFunc(page.Events, expected, func(actual, expected api.Event) bool { return actual.Position == expected.Position }) {
+		c.Failf("gapless: node %s replays %d events of realm %s after %d with %+v, expected %d", c.node.Name, len(page.Events), origin.name, after, filter, len(expected))
+	}
+	for _, stored := range page.Events {
+		c.checkEvent(origin, stored)
+	}
+	return nil
+}
+
+// drawCursor prefers the cursors close to end.
+func (f *fleet) drawCursor(end api.Cursor) api.Cursor {
+	return end - api.Cursor(f.Random.Uint64N(uint64(min(end, simulation.DrawItem(f.Scheduler, 20, end)))+1))
+}
+
+func (c readCheck) replayMerged(*realm) error {
+	_, err := c.readMergedPage(c.drawCursor(c.view.Cursor()), 30, map[string]api.Position{})
+	return err
+}
+
+// readMergedPage verifies that each cursor has one event on all nodes, and that
+// each origin continues from its entry in ends, which it updates.
+func (c readCheck) readMergedPage(after api.Cursor, limit int, ends map[string]api.Position) (api.EventPage, error) {
+	page, err := c.view.ReadEvents(api.ReadEventsRequest{After: after, Limit: limit, Stale: c.isStale})
+	for index, stored := range page.Events {
+		origin, _ := api.SplitStream(stored.Stream)
+		c.checkEvent(c.findRealm(origin), stored)
+		cursor, actual := after+api.Cursor(index+1), mergedEvent{origin, stored.Position}
+		previous, hasPrevious := ends[origin]
+		if known := cmp.Or(c.realm.mergedOrder[cursor], actual); known != actual || stored.Cursor != cursor || hasPrevious && stored.Position != previous+1 {
+			c.Failf("merged order: node %s has %v at cursor %d, after position %d; expected %v at cursor %d", c.node.Name, actual, stored.Cursor, previous, known, cursor)
+		}
+		c.realm.mergedOrder[cursor], ends[origin] = actual, stored.Position
+	}
+	return page, err
+}
+
+// replaysEverything reports whether the merged order of s has all of minEnds.
+func (s *server) replaysEverything(minEnds map[string]api.Position) bool {
+	ends := map[string]api.Position{}
+	for _, origin := range s.realms {
+		if ends[origin.name] = 0; s.ReadablePosition(origin.name) < minEnds[origin.name] {
+			return false
+		}
+	}
+	check := readCheck{server: s, view: s.View(), isStale: true}
+	for page, err := (api.EventPage{}), error(nil); !page.End; {
+		if page, err = check.readMergedPage(page.Cursor, api.MaxPageEvents, ends); err != nil {
+			s.logger.Info("the final replay failed", "node", s.node.Name, "error", err)
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.realms, func(origin *realm) bool { return ends[origin.name] < minEnds[origin.name] })
+}
+
+// observeWatermarks verifies the watermarks that view is the first to show.
+func (r *realm) observeWatermarks(view *machine.View) {
+	f := r.fleet
+	for _, origin := range view.Origins() {
+		position, h := origin.Watermark.Position, f.findRealm(origin.Realm).history
+		if position <= r.watermarks[origin.Realm] {
+			continue
+		}
+		r.watermarks[origin.Realm] = position
+		if position > h.end() || !h.eventAt(position).EndsAppend {
+			f.Failf("atomicity: the watermark %d of realm %s in realm %s does not end an append", position, origin.Realm, r.name)
+		}
+		if f.DrawBool(0.03) {
+			r.checkWatermarkDurability(origin)
+		}
+	}
+}
+
+// checkWatermarkDurability opens the mirrors as a power loss would leave them. A
+// node that has ever lost data counts as a holder: it may have lost them after its report.
+func (r *realm) checkWatermarkDurability(origin machine.Origin) {
+	directory, holderCount := filepath.Join(storeDirectory, machine.MirrorsDirectory, (&machine.History{Origin: origin}).LogName()), 0
+	for _, node := range r.Nodes {
+		if node.DataLossCount > 0 {
+			holderCount++
+		} else if log, err := eventlog.Open(node.FS.Crash(nil), directory, eventlog.Options{}); err == nil && log.Contains(origin.Watermark) {
+			holderCount++
+		}
+	}
+	r.fleet.counts["verified_watermarks"]++
+	if holderCount <= len(r.Nodes)/2 {
+		r.fleet.Failf("watermark durability: %d of the %d nodes of realm %s hold the watermark %v of realm %s", holderCount, len(r.Nodes), r.name, origin.Watermark, origin.Realm)
+	}
+}

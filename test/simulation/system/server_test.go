@@ -1,0 +1,233 @@
+package system
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus"
+	"github.com/kolvana/realmlog/internal/consensus/core"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/transfer"
+	"github.com/kolvana/realmlog/test/simulation"
+)
+
+const (
+	storeDirectory      = "/data/store"
+	stallTimeout        = 10 * time.Second
+	maintenanceInterval = 500 * time.Millisecond
+	scrubStepBytes      = 16 << 10
+)
+
+// server is one boot of a node. It is the node's consensus.StateMachine and replica.Store.
+type server struct {
+	*fleet
+	*machine.Machine
+	realm   *realm
+	node    *simulation.Node
+	shipper *shipper
+
+	uploads         []*upload
+	restartHandlers []func()
+	repairFetch     *fetch
+	// installFetch belongs to the Install of installManifest. If it met another history, installFork says so.
+	installFetch    *fetch
+	installManifest []byte
+	installFork     error
+}
+
+func (r *realm) bootServer(node *simulation.Node) (_ consensus.StateMachine, err error) {
+	if previous := r.servers[node]; previous != nil {
+		for _, handle := range previous.restartHandlers {
+			handle()
+		}
+		previous.restartHandlers = nil
+	}
+	r.rebuildingNodes[node] = r.rebuildingNodes[node] || node.DataLost
+	s := &server{fleet: r.fleet, realm: r, node: node}
+	s.Machine, err = machine.Open(machine.Config{
+		FS: node.FS, Directory: storeDirectory, Realm: r.name, Resources: storage.NewResources(r.resources),
+		Fetch: s.fetchSnapshotLog, OnChange: s.handleChange, IsConfirmed: func() bool { return node.Status().Confirmed },
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.servers[node], s.shipper = s, newShipper(s)
+	s.After(0, func() {
+		s.repeat(maintenanceInterval, s.maintainLogs)
+		s.repeat(plan.LivenessInterval, s.shipper.requestStep)
+		s.repeat(planInterval, newPlanner(s).runRound)
+	})
+	return s, nil
+}
+
+func (s *server) isRunning() bool { return s.node.IsRunning() && s.node.Machine() == s }
+
+// schedule runs action in this boot: a pause delays it and a crash cancels it.
+func (s *server) schedule(delay time.Duration, action func()) {
+	if s.isRunning() {
+		s.node.After(delay, action)
+	}
+}
+
+func (s *server) repeat(interval time.Duration, action func()) {
+	s.schedule(interval, func() {
+		action()
+		s.repeat(interval, action)
+	})
+}
+
+func (s *server) stepCore(input func(*core.Core)) {
+	if s.isRunning() {
+		s.node.Step(input)
+	}
+}
+
+func (s *server) readRealmClock() (now time.Time) {
+	s.stepCore(func(c *core.Core) { now = c.Now() })
+	return now
+}
+
+// proposeCommand calls done from a later event, so that done may use the core.
+func (s *server) proposeCommand(command []byte, done api.AppendCallback) {
+	proposal := machine.NewProposal(command, func(results []api.AppendResult, err error) { s.schedule(0, func() { done(results, err) }) })
+	s.stepCore(func(c *core.Core) { c.Propose(proposal) })
+}
+
+func (s *server) Origin(realm string) (machine.Origin, bool) { return s.View().Origin(realm) }
+func (s *server) Origins() []machine.Origin                  { return s.View().Origins() }
+
+func (s *server) convertBlocked(err error) error {
+	if machine.IsBlocked(err) {
+		s.counts["blocked_operations"]++
+		return simulation.ErrWouldBlock
+	}
+	return err
+}
+
+func (s *server) Apply(entries []consensus.Entry) error {
+	for _, entry := range entries {
+		s.realm.history.commitEntry(entry)
+	}
+	return s.convertBlocked(s.Machine.Apply(entries))
+}
+
+func (s *server) Checkpoint() ([]byte, func() error, error) {
+	manifest, sync, err := s.Machine.Checkpoint()
+	return manifest, func() error { return s.convertBlocked(sync()) }, s.convertBlocked(err)
+}
+
+func (s *server) Install(ctx context.Context, manifest []byte) error {
+	if !bytes.Equal(manifest, s.installManifest) {
+		s.installFetch.cancel()
+		s.installManifest, s.installFork = manifest, nil
+	}
+	if s.installFetch.isActive() {
+		return simulation.ErrWouldBlock
+	}
+	err := s.Machine.Install(ctx, manifest)
+	if err == nil {
+		s.counts["installed_snapshots"]++
+	}
+	return s.convertBlocked(err)
+}
+
+// fetchSnapshotLog starts a transfer from a peer that holds target. A later Install sees its result.
+func (s *server) fetchSnapshotLog(_ context.Context, name string, sink transfer.Sink, target event.Mark) error {
+	if err := s.installFork; err != nil {
+		s.installFork = nil
+		return err
+	}
+	receiver, err := transfer.NewReceiver(name, sink, transfer.FetchOptions{Until: target.Position})
+	if err != nil {
+		return err
+	}
+	if peer := s.drawPeer(); peer != nil && peer.holdsMark(name, target) {
+		s.installFetch = s.fetchFromPeer(peer, receiver, func(err error) {
+			if _, isFork := errors.AsType[*transfer.ForkError](err); isFork {
+				s.installFork = err
+			}
+		})
+		s.installFetch.failWhenStalled(stallTimeout)
+	}
+	return simulation.ErrWouldBlock
+}
+
+// drawPeer returns a random other node, or nil if that node is unreachable.
+func (s *server) drawPeer() *server {
+	if peer := s.realm.drawServer(); peer != s && s.canReach(peer) {
+		return peer
+	}
+	return nil
+}
+
+func (s *server) holdsMark(name string, mark event.Mark) bool {
+	log, err := s.FindLog(name)
+	return err == nil && log.Contains(mark)
+}
+
+func (s *server) handleChange(change machine.Change) {
+	s.realm.history.checkApplied(s.node.Name, change.Events)
+	if change.Origins {
+		s.realm.observeWatermarks(s.View())
+		s.shipper.requestStep()
+	}
+	if len(s.uploads) > 0 {
+		s.schedule(0, s.wakeUploads)
+	}
+}
+
+// maintainLogs takes one step of index maintenance, scrubbing and repair. As in production, a failed step is repeated later.
+func (s *server) maintainLogs() {
+	logs, _ := s.View().OpenLogs()
+	for _, log := range logs {
+		if log.Indexed != nil {
+			if worked, err := log.Indexed.Maintain(); worked && err == nil {
+				s.counts["index_steps"]++
+			}
+		}
+	}
+	log := simulation.DrawItem(s.Scheduler, logs...)
+	if s.DrawBool(0.1) {
+		_, _ = log.Events.Scrub(api.Position(s.Random.Uint64N(uint64(log.Events.End())+1)), scrubStepBytes)
+	}
+	if damaged, peer := log.Events.Damaged(), s.drawPeer(); len(damaged) > 0 && peer != nil && !s.repairFetch.isActive() {
+		s.repairRange(peer, log, simulation.DrawItem(s.Scheduler, damaged...))
+	}
+}
+
+func (s *server) repairRange(peer *server, log machine.Log, damaged eventlog.Range) {
+	receiver, err := transfer.NewRepairReceiver(log.PeerName, log.Events, damaged)
+	if err != nil {
+		return
+	}
+	s.repairFetch = s.fetchFromPeer(peer, receiver, func(err error) {
+		if err == nil {
+			s.counts["repaired_ranges"]++
+		}
+	})
+	s.repairFetch.failWhenStalled(stallTimeout)
+}
+
+// admitRead calls read with a view that is as current as isStale requires, or never.
+func (s *server) admitRead(isStale bool, read func(*machine.View)) {
+	if isStale {
+		if !s.node.Status().Damaged {
+			read(s.View())
+		}
+		return
+	}
+	s.stepCore(func(c *core.Core) {
+		s.node.AfterFuture(c.ReadBarrier(), func(err error) {
+			if err == nil && s.View().Position() > 0 {
+				read(s.View())
+			}
+		})
+	})
+}
