@@ -29,6 +29,7 @@ require (
 	github.com/chromedp/cdproto v0.162.7 // indirect
 	github.com/chromedp/chromedp v0.25.0 // indirect
 	github.com/hashicorp/golang-lru/v2 v2.0.7 // indirect
+	github.com/kurrent-io/KurrentDB-Client-Go v1.4.2 // indirect
 )
 
 require (

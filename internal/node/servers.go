@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
 	"github.com/kolvana/realmlog/internal/server/httpapi"
+	"github.com/kolvana/realmlog/internal/server/kurrentapi"
 	"github.com/kolvana/realmlog/internal/server/metrics"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
@@ -33,7 +35,9 @@ func (n *node) connectAPIs() {
 }
 
 func (n *node) serveGRPC(ctx context.Context) error {
-	server := grpcapi.NewServer(grpcapi.Config{Backend: n.backend, Builds: n.builds, Maintenance: n.maintenance}, access.NewServerOptions(n.authority)...)
+	options := slices.Insert(access.NewServerOptions(n.authority, kurrentapi.ListDiscoveryMethods()...), 0, kurrentapi.NewServerOption())
+	server := grpcapi.NewServer(grpcapi.Config{Backend: n.backend, Builds: n.builds, Maintenance: n.maintenance}, options...)
+	kurrentapi.Register(server, n.backend, n.config.Realm)
 	context.AfterFunc(ctx, server.Stop)
 	return server.Serve(n.listeners.grpc)
 }

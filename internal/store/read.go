@@ -73,6 +73,13 @@ func (s *Store) ListStreams(ctx context.Context, request api.ListStreamsRequest)
 	return list, err
 }
 
+// AssignCursors sets the Cursor of events of stream, which this node has already
+// returned or acknowledged, to their cursor in the merged order.
+func (s *Store) AssignCursors(ctx context.Context, stream string, events []api.Event) error {
+	realm, _ := api.SplitStream(stream)
+	return s.readOnce(ctx, true, func(view *machine.View) error { return view.AssignCursors(realm, events) })
+}
+
 // readPlan says when a read may start and what it waits for.
 type readPlan struct {
 	// realm is empty for a read of all realms.

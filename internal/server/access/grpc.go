@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -15,13 +16,14 @@ import (
 )
 
 // NewServerOptions returns the options with which a gRPC server uses TLS and
-// authenticates the calls of all its services. Without TLS there are none.
-func NewServerOptions(authority *auth.Authority) []grpc.ServerOption {
+// authenticates the calls of all its services, except the unary publicMethods.
+// Without TLS there are none.
+func NewServerOptions(authority *auth.Authority, publicMethods ...string) []grpc.ServerOption {
 	tlsConfig := authority.ClientPortTLS()
 	if tlsConfig == nil {
 		return nil
 	}
-	calls := interceptor{authority}
+	calls := interceptor{authority, publicMethods}
 	return []grpc.ServerOption{
 		grpc.Creds(credentials.NewTLS(tlsConfig)),
 		grpc.ChainUnaryInterceptor(calls.interceptUnary),
@@ -29,7 +31,10 @@ func NewServerOptions(authority *auth.Authority) []grpc.ServerOption {
 	}
 }
 
-type interceptor struct{ authority *auth.Authority }
+type interceptor struct {
+	authority     *auth.Authority
+	publicMethods []string
+}
 
 func (i interceptor) authenticateCall(ctx context.Context) (context.Context, func(), error) {
 	var presented auth.Credentials
@@ -46,7 +51,10 @@ func (i interceptor) authenticateCall(ctx context.Context) (context.Context, fun
 	return ctx, release, wire.ToStatusError(err)
 }
 
-func (i interceptor) interceptUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+func (i interceptor) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if slices.Contains(i.publicMethods, info.FullMethod) {
+		return handle(ctx, request)
+	}
 	ctx, release, err := i.authenticateCall(ctx)
 	if err != nil {
 		return nil, err

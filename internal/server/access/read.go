@@ -7,6 +7,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
+	"github.com/kolvana/realmlog/internal/server/service"
 )
 
 func (b backend) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
@@ -28,7 +29,7 @@ func (b backend) ReadEvents(ctx context.Context, request api.ReadEventsRequest) 
 		return api.EventPage{}, principal.Require(auth.RoleRead, scope)
 	}
 	// A narrower filter lets the store skip unrelated history.
-	if common := findCommonPrefix(prefixes[0], prefixes[len(prefixes)-1]); strings.HasPrefix(common, request.Filter.StreamPrefix) {
+	if common := service.FindCommonPrefix(prefixes[0], prefixes[len(prefixes)-1]); strings.HasPrefix(common, request.Filter.StreamPrefix) {
 		request.Filter.StreamPrefix = common
 	}
 	page, err := b.inner.ReadEvents(ctx, request)
@@ -36,14 +37,9 @@ func (b backend) ReadEvents(ctx context.Context, request api.ReadEventsRequest) 
 	return page, err
 }
 
-// findCommonPrefix never ends inside a UTF-8 sequence.
-func findCommonPrefix(first, second string) string {
-	for index, character := range first {
-		if !strings.HasPrefix(second[index:], string(character)) {
-			return first[:index]
-		}
-	}
-	return first
+// AssignCursors needs no grant: it only translates positions that an authorized call has returned.
+func (b backend) AssignCursors(ctx context.Context, stream string, events []api.Event) error {
+	return b.inner.AssignCursors(ctx, stream, events)
 }
 
 // ListStreams lists each readable prefix in turn. Filtering one list could

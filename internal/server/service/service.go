@@ -19,6 +19,8 @@ type Backend interface {
 	// AppendAsync starts an append without blocking and calls done exactly once,
 	// possibly before it returns. It does not keep appends after it returns.
 	AppendAsync(ctx context.Context, appends []api.StreamAppend, done api.AppendCallback)
+	// AssignCursors sets the Cursor of events of stream, by their Position, to that in the merged order.
+	AssignCursors(ctx context.Context, stream string, events []api.Event) error
 	// BriefStatus is Status without Mirrors and Links.
 	BriefStatus(ctx context.Context) (api.Status, error)
 }
@@ -29,6 +31,7 @@ type Store interface {
 	ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error)
 	ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error)
 	ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error)
+	AssignCursors(ctx context.Context, stream string, events []api.Event) error
 	Status() api.Status
 	Init(ctx context.Context) error
 }
@@ -97,6 +100,11 @@ func (s *Service) ListStreams(ctx context.Context, request api.ListStreamsReques
 	list, err := admitRead(ctx, s, s.config.Store.ListStreams, request)
 	list.Streams = ensureNonNil(list.Streams)
 	return list, err
+}
+
+// AssignCursors implements Backend.
+func (s *Service) AssignCursors(ctx context.Context, stream string, events []api.Event) error {
+	return s.config.Store.AssignCursors(ctx, stream, events)
 }
 
 func admitRead[Request, Page any](ctx context.Context, s *Service, read func(context.Context, Request) (Page, error), request Request) (page Page, err error) {

@@ -1,0 +1,70 @@
+package kurrentapi
+
+import (
+	"context"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/gossip"
+	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/serverfeatures"
+	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/shared"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/server/service"
+	"github.com/kolvana/realmlog/internal/wire"
+)
+
+// protocolVersion is the KurrentDB release from which clients infer the protocol's features.
+const protocolVersion = "24.10.0"
+
+// ListDiscoveryMethods returns the methods that clients call without credentials.
+func ListDiscoveryMethods() []string {
+	return []string{gossip.Gossip_Read_FullMethodName, serverfeatures.ServerFeatures_GetSupportedMethods_FullMethodName}
+}
+
+type featuresServer struct {
+	serverfeatures.UnimplementedServerFeaturesServer
+}
+
+func (featuresServer) GetSupportedMethods(context.Context, *shared.Empty) (*serverfeatures.SupportedMethods, error) {
+	return &serverfeatures.SupportedMethods{EventStoreServerVersion: protocolVersion, Methods: []*serverfeatures.SupportedMethod{
+		{ServiceName: "event_store.client.gossip.gossip", MethodName: "read"},
+		{ServiceName: "event_store.client.streams.streams", MethodName: "read"},
+		{ServiceName: "event_store.client.streams.streams", MethodName: "append"},
+	}}, nil
+}
+
+type gossipServer struct {
+	gossip.UnimplementedGossipServer
+	backend service.Backend
+}
+
+// Read reports every member as alive, because a follower cannot tell. A client
+// repeats its discovery if the member that it selects does not answer.
+func (s gossipServer) Read(ctx context.Context, _ *shared.Empty) (*gossip.ClusterInfo, error) {
+	status, err := s.backend.BriefStatus(ctx)
+	cluster := &gossip.ClusterInfo{}
+	for _, member := range status.Members {
+		host, portText, _ := net.SplitHostPort(member.GRPCAddress)
+		if port, err := strconv.ParseUint(portText, 10, 16); err == nil {
+			cluster.Members = append(cluster.Members, &gossip.MemberInfo{
+				InstanceId: toUUID(status.Realm+"/"+member.Name, false), TimeStamp: toTicks(time.Now()),
+				State: selectMemberState(status, member), IsAlive: true,
+				HttpEndPoint: &gossip.EndPoint{Address: host, Port: uint32(port)},
+			})
+		}
+	}
+	return cluster, wire.ToStatusError(err)
+}
+
+func selectMemberState(status api.Status, member api.Member) gossip.MemberInfo_VNodeState {
+	switch {
+	case member.Name == status.Leader:
+		return gossip.MemberInfo_Leader
+	case member.Learner, member.Name == status.Node && status.State == api.StateRecovering:
+		return gossip.MemberInfo_CatchingUp
+	default:
+		return gossip.MemberInfo_Follower
+	}
+}

@@ -1,0 +1,89 @@
+package kurrentapi
+
+import (
+	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/streams"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/server/service"
+)
+
+func (r *readCall) serveStream() error {
+	selection := r.options.GetStream()
+	request := api.ReadStreamRequest{
+		Stream: r.names.parseName(string(selection.GetStreamIdentifier().GetStreamName())),
+		From:   fromRevision(selection.GetRevision()), Backward: r.isBackward, Limit: r.selectPageLimit(),
+	}
+	// "Not found" is true of a stream's metadata, but would hide that a projection does not run.
+	if _, name := api.SplitStream(request.Stream); hasMarker(request.Stream, systemMarker) && !hasMarker(request.Stream, metadataMarker) && name != realmStreamName {
+		return newSystemStreamError(request.Stream)
+	}
+	if r.isSubscription {
+		return r.subscribeToStream(request)
+	}
+	if selection.GetEnd() != nil {
+		request.From = api.StreamEnd
+	}
+	err := r.sendStream(&request)
+	if api.CodeOf(err) == api.CodeNotFound {
+		notFound := &streams.ReadResp_StreamNotFound{StreamIdentifier: selection.GetStreamIdentifier()}
+		return r.call.Send(&streams.ReadResp{Content: &streams.ReadResp_StreamNotFound_{StreamNotFound: notFound}})
+	}
+	return err
+}
+
+// sendStream sets request.From to the version after the last one sent.
+func (r *readCall) sendStream(request *api.ReadStreamRequest) error {
+	for page, err := range service.ReadStreamPages(r.ctx, r.backend, *request) {
+		if err == nil && len(page.Events) > 0 {
+			request.From = page.Events[len(page.Events)-1].Version + 1
+			err = r.backend.AssignCursors(r.ctx, request.Stream, page.Events)
+		}
+		if err == nil {
+			err = r.sendEvents(page.Events)
+		}
+		if err != nil || r.remainingCount == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// subscribeToStream finds the end before it confirms, so that no event appended after the confirmation is skipped.
+func (r *readCall) subscribeToStream(request api.ReadStreamRequest) error {
+	end, err := r.backend.ReadStream(r.ctx, api.ReadStreamRequest{Stream: request.Stream, From: api.StreamEnd})
+	if api.CodeOf(err) == api.CodeNotFound {
+		end.LastVersion = api.NoStream
+	} else if err != nil {
+		return err
+	}
+	switch r.options.GetStream().GetRevisionOption().(type) {
+	case *streams.ReadReq_Options_StreamOptions_Revision:
+		request.From++
+	case *streams.ReadReq_Options_StreamOptions_End:
+		request.From = end.LastVersion + 1
+	}
+	if err := r.sendConfirmation(); err != nil {
+		return err
+	}
+	return r.followStream(request)
+}
+
+func (r *readCall) followStream(request api.ReadStreamRequest) error {
+	if err := r.sendStream(&request); err != nil && api.CodeOf(err) != api.CodeNotFound {
+		return err
+	}
+	caughtUp := &streams.ReadResp_CaughtUp{}
+	if request.From > 0 {
+		caughtUp.StreamRevision = new(int64(request.From - 1))
+	}
+	if err := r.sendCaughtUp(caughtUp); err != nil {
+		return err
+	}
+	request.Wait = true
+	if err := r.sendStream(&request); err != nil {
+		return err
+	}
+	// The stream is sealed. A client would treat the end of the call as a failure and subscribe again.
+	<-r.ctx.Done()
+	return r.ctx.Err()
+}

@@ -1,0 +1,81 @@
+// Package kurrentapi serves the KurrentDB gRPC protocol, so that its official
+// clients can use a realm. docs/kurrentdb.md describes the mapping.
+package kurrentapi
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/gossip"
+	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/serverfeatures"
+	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/streams"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/server/service"
+	"github.com/kolvana/realmlog/internal/wire"
+)
+
+// maxDiscardedBytes bounds what is read of an append that is already refused.
+const maxDiscardedBytes = 4 * api.MaxAppendBytes
+
+// Register adds the protocol's services for a node of realm to server, which needs NewServerOption.
+func Register(server grpc.ServiceRegistrar, backend service.Backend, realm string) {
+	streams.RegisterStreamsServer(server, streamsServer{backend: backend, names: namespace(realm)})
+	gossip.RegisterGossipServer(server, gossipServer{backend: backend})
+	serverfeatures.RegisterServerFeaturesServer(server, featuresServer{})
+}
+
+// NewServerOption discards the rest of a refused append, because a client that
+// is still sending reports EOF instead of the refusal. It must precede authentication.
+func NewServerOption() grpc.ServerOption {
+	return grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+		err := handle(server, stream)
+		if err != nil && info.FullMethod == streams.Streams_Append_FullMethodName {
+			const messageOverheadBytes = 64
+			var message wire.Encoded
+			for byteCount := 0; byteCount < maxDiscardedBytes && stream.RecvMsg(&message) == nil; {
+				byteCount += len(message) + messageOverheadBytes
+			}
+		}
+		return err
+	})
+}
+
+type streamsServer struct {
+	streams.UnimplementedStreamsServer
+	backend service.Backend
+	names   namespace
+}
+
+var errDeletion = status.Error(codes.Unimplemented, "realmlog does not delete streams: events are permanent")
+
+func (streamsServer) Delete(context.Context, *streams.DeleteReq) (*streams.DeleteResp, error) {
+	return nil, errDeletion
+}
+
+func (streamsServer) Tombstone(context.Context, *streams.TombstoneReq) (*streams.TombstoneResp, error) {
+	return nil, errDeletion
+}
+
+// convertError returns the status of a call that ended with err, and sets the
+// trailer by which clients classify it.
+func convertError(stream grpc.ServerStream, err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	apiError := api.AsError(err, api.CodeUnavailable)
+	switch apiError.Code {
+	case api.CodePermissionDenied:
+		stream.SetTrailer(metadata.Pairs("exception", "access-denied"))
+	case api.CodeTooLarge:
+		stream.SetTrailer(metadata.Pairs("exception", "maximum-append-size-exceeded", "maximum-append-size", strconv.Itoa(api.MaxAppendBytes)))
+	case api.CodeUnknownRealm:
+		// Clients interpret NotFound as a stream without events.
+		return status.Error(codes.FailedPrecondition, apiError.Error())
+	}
+	return wire.ToStatusError(apiError)
+}

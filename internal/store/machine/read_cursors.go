@@ -1,0 +1,40 @@
+package machine
+
+import (
+	"fmt"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/mergelog"
+)
+
+// AssignCursors sets the Cursor of events, which are of the realm or archive
+// with the given name, to their cursor in the merged order.
+func (v *View) AssignCursors(name string, events []api.Event) error {
+	order := v.newOrder()
+	for index := range events {
+		id, ordinal, isMerged := v.findOrdinal(name, events[index].Position)
+		if !isMerged {
+			return fmt.Errorf("position %d of realm %q is not in the merged order", events[index].Position, name)
+		}
+		span, err := order.FindSpan(id, ordinal)
+		if err != nil {
+			return err
+		}
+		events[index].Cursor = span.CursorOf(ordinal)
+	}
+	return nil
+}
+
+// findOrdinal attributes a position up to the base of a history to the archive through which it was merged.
+func (v *View) findOrdinal(name string, position api.Position) (id mergelog.Source, ordinal uint64, isMerged bool) {
+	if name == v.machine.realm {
+		return mergelog.OwnSource, uint64(position), position > 0 && position <= v.state.ownEnd
+	}
+	namedIndex := v.state.findHistory(name)
+	for index := namedIndex; index >= 0; index-- {
+		if history := &v.state.histories[index]; history.Realm == v.state.histories[namedIndex].Realm && position > history.Base.Position {
+			return firstMirrorIndex + mergelog.Source(index), uint64(position - history.Base.Position), position <= history.Watermark.Position
+		}
+	}
+	return 0, 0, false
+}
