@@ -90,7 +90,7 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 		SyncLatency: status.SyncLatency, CommitLatency: status.CommitLatency,
 		CommitIndex: uint64(status.CommitIndex), AppliedIndex: uint64(status.AppliedIndex),
 		End: c.store.OwnLog().End(), PacedBytes: c.throttle.pacedBytes.Load(),
-		CatchingUpPeers: view.CountCatchingUpPeers(), PeersCongested: view.ArePeersCongested(status.Leader),
+		CatchingUpPeers: view.CountCatchingUpPeers(), RealmCongested: view.IsRealmCongested(status.Leader),
 	})
 	c.throttle.setRate(c.pacer.Rate())
 	if sampleDue && view.Local.CatchingUp {

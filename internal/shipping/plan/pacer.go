@@ -42,9 +42,9 @@ type LoadSample struct {
 	End api.Position
 	// PacedBytes is the cumulative count of catch-up bytes on this node.
 	PacedBytes uint64
-	// CatchingUpPeers is View.CountCatchingUpPeers, and PeersCongested is View.ArePeersCongested.
+	// CatchingUpPeers is View.CountCatchingUpPeers, and RealmCongested is View.IsRealmCongested.
 	CatchingUpPeers int
-	PeersCongested  bool
+	RealmCongested  bool
 }
 
 // Pacer sets a node's catch-up rate by feedback. It learns the latency of live
@@ -98,8 +98,9 @@ func (p *Pacer) Step(now time.Time, sample LoadSample) {
 		return
 	}
 	p.congested = hasLiveWork && p.exceedsBaselines(sample) || sample.CommitIndex > sample.AppliedIndex+maxApplyLag
+	// Nodes that catch up together follow one signal, which keeps their shares equal.
 	switch p.rate = max(p.rate, MinCatchUpRate); {
-	case p.congested || sample.PeersCongested:
+	case p.congested && sample.CatchingUpPeers == 0 || sample.RealmCongested:
 		p.rate = max(MinCatchUpRate, p.rate*rateDecrease)
 	case usedRate > p.Rate()*3/4:
 		p.rate *= rateIncrease
@@ -146,12 +147,12 @@ func (v *View) CountCatchingUpPeers() (count int) {
 	return count
 }
 
-// ArePeersCongested reports whether congestion on other nodes slows commits: on
-// the node leader, or on so many that every majority includes one.
-func (v *View) ArePeersCongested(leader string) bool {
+// IsRealmCongested reports whether congestion slows commits: on the node leader,
+// or on so many nodes that every majority includes one.
+func (v *View) IsRealmCongested(leader string) bool {
 	count := 0
 	for _, report := range v.Reports {
-		if report.Congested && report != v.Local {
+		if report.Congested {
 			if count++; report.Node == leader {
 				return true
 			}

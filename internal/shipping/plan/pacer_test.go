@@ -48,11 +48,11 @@ func TestPacerRecoversFromSlownessThatCatchUpDidNotCause(t *testing.T) {
 	require.Greater(t, meanRate, float64(50<<20))
 }
 
-func TestPeersAreCongestedIfCommitsMustWaitForThem(t *testing.T) {
+func TestRealmIsCongestedIfCommitsMustWaitForACongestedNode(t *testing.T) {
 	reports := makeReports(0, 0, 0, 0, 0)
 	reports[1].Congested, reports[2].Congested = true, true
-	require.False(t, makeView(reports, 0).ArePeersCongested("e"))
-	require.True(t, makeView(reports, 0).ArePeersCongested("b"))
+	require.False(t, makeView(reports, 0).IsRealmCongested("e"))
+	require.True(t, makeView(reports, 0).IsRealmCongested("b"))
 	reports[3].Congested = true
-	require.True(t, makeView(reports, 0).ArePeersCongested("e"))
+	require.True(t, makeView(reports, 0).IsRealmCongested("e"))
 }
