@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,11 +29,12 @@ func (f realmFixture) listDrivers(nodeName string) []load.Driver {
 
 // subscribe returns a function that blocks until the next event. The first call opens the subscription.
 func subscribe[Request any](t *testing.T, read func(context.Context, Request) iter.Seq2[api.Event, error], request Request) (receiveEvent func() api.Event) {
-	ctx, cancel := context.WithTimeout(t.Context(), 5*harness.Timeout)
+	ctx, cancel := context.WithCancel(t.Context())
 	next, stop := iter.Pull2(read(ctx, request))
 	t.Cleanup(stop)
 	t.Cleanup(cancel)
 	return func() api.Event {
+		defer time.AfterFunc(harness.Timeout, cancel).Stop()
 		event, err, isOpen := next()
 		require.True(t, isOpen)
 		require.NoError(t, err)
