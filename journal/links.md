@@ -1,0 +1,51 @@
+# Links
+
+Problem: a site behind NAT must keep one working link, notice a silent failure, resume within 5 s of a heal at 600 ms
+round trip, and cost under 10 MB a day when idle. All figures are single runs on a loaded host (load 30 to 80 on 32
+vCPUs), from `go test ./test/e2e -run '^$' -bench Uplink -benchtime 1x` and `realmlog bench catchup --sites 1`.
+
+## Connections
+
+| Option | Assessment |
+| --- | --- |
+| One multiplexed connection | Not built. A forwarded append waits behind a whole credit window in the socket buffer. |
+| A control connection, then one per transfer | Not built. Two TLS handshakes in sequence put a resume at about 6.3 s by calculation. |
+| Control and bulk connections dialed together, yamux on each | Chosen. Resume at 600 ms, without TLS: 2.5 to 2.9 s after a cut, 2.2 s after a blackhole. |
+
+## Who dials
+
+The Raft leader cannot be the one: it may have no route. Every node dials while it sees no link, and asks again when
+its dial completes. If two still connect, both realms prefer the higher serial number, so they agree without a message.
+Random addresses spread sites unevenly, so the busiest accepting node asks one site at a time to move.
+
+Shipping resumed 1.7 to 2.7 s after pausing a link's node, and 2.5 to 3.3 s after isolating it.
+
+## Frame size
+
+The first version used 53% of a 2 Mbit/s link, and 98% of a 50 Mbit/s one. A trace of bytes per 300 ms showed bursts and
+gaps. yamux hands the reader whole frames; one of 64 KiB takes 260 ms at 2 Mbit/s, which the credit window took for
+queueing, so it shrank. Frames of 1/64 of the bytes per second gave 99.9% by themselves: 37.2 s became 20.8 s for 154,000
+events. The forwarded p99 did not change (1,130 and 1,106 ms).
+
+## Silent failures
+
+One timeout cannot serve: 6.5 s tolerates a congested modem, but is too long after a NAT expiry. So an unanswered probe
+only starts new dials, and the old link is dropped if one of them succeeds first.
+
+| Worst of three resumes after an expiry, 600 ms | |
+| --- | --- |
+| First version | 8.9 s (5.5 s at 100 ms) |
+| Data sent in the same tick as the last answer counts as unanswered; shorter probe delays | 5.4 s |
+| Round trip from pings, not from the handshake | not measured; about 4 s by calculation |
+
+Timing the handshake was a wrong guess: one that starts during a blackhole lasts until the heal.
+
+An idle link carries 1.5 MB of payload a day. Headers are most of the cost, which sets the ping intervals; a test of the
+liveness logic counts them over a simulated day.
+
+## Forwarding
+
+Uplinks are default routes. A routing table would make a site's cost grow with the fleet. A relayed append carries the
+realms that it passed, and the owner authorizes all of them: with the relay's identity alone, a site would gain the
+permissions of headquarters. The first version tried further routes after the owner's own denial, and then answered
+`owner_unreachable`; an authorization test found it.
