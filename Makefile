@@ -60,3 +60,15 @@ dist:
 		rm -r "$(DIST_DIR)/$$name"; \
 	done
 	cd "$(DIST_DIR)" && sha256sum realmlog-$(RELEASE)-linux-*.tar.gz > SHA256SUMS
+
+# The console is embedded without a build step. Node.js is needed only to check it.
+CONSOLE_DIR := internal/server/console
+.PHONY: lint-console test-browser
+lint-console: $(CONSOLE_DIR)/node_modules/.package-lock.json
+	npm --prefix $(CONSOLE_DIR) run lint
+$(CONSOLE_DIR)/node_modules/.package-lock.json: $(CONSOLE_DIR)/package-lock.json
+	npm --prefix $(CONSOLE_DIR) ci --ignore-scripts --no-audit --no-fund
+
+# Needs chromium on PATH, or the path of a Chromium or Chrome in REALMLOG_TEST_BROWSER.
+test-browser:
+	go test -tags browser -count=1 $(TEST_FLAGS) ./test/browser

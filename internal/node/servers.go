@@ -13,6 +13,7 @@ import (
 
 	"github.com/kolvana/realmlog/internal/httpguard"
 	"github.com/kolvana/realmlog/internal/server/access"
+	"github.com/kolvana/realmlog/internal/server/console"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
 	"github.com/kolvana/realmlog/internal/server/httpapi"
 	"github.com/kolvana/realmlog/internal/server/kurrentapi"
@@ -43,7 +44,7 @@ func (n *node) serveGRPC(ctx context.Context) error {
 }
 
 func (n *node) serveHTTP(ctx context.Context) error {
-	routes := map[string]http.Handler{}
+	routes := console.ListRoutes(n.backend, n.builds)
 	routes["GET /metrics"] = metrics.NewHandler(metrics.Sources{
 		Store: n.store, Service: n.service, Orchestrator: n.orchestrator, Appends: n.appendMeter, CertificateExpiry: n.authority.CertificateExpiry,
 	})

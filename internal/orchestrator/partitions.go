@@ -88,6 +88,16 @@ func (o *Orchestrator) GetOutput(ctx context.Context, request api.PartitionReque
 	return content, err
 }
 
+// FormatPartitionToken returns the api.BuildListRequest.After with which
+// ListPartitions starts at the valid partition name, whether or not it exists.
+// The token is not valid UTF-8, so it is only for calls within the process.
+func FormatPartitionToken(name string) string {
+	realm, path := api.SplitStream(name)
+	// UTF-8 has no byte 0xff, so no path sorts between this token and path.
+	lastIndex := len(path) - 1
+	return realm + ":" + path[:lastIndex] + string([]byte{path[lastIndex] - 1, 0xff})
+}
+
 // ListPartitions implements api.Builds.
 func (o *Orchestrator) ListPartitions(ctx context.Context, request api.BuildListRequest) (list api.PartitionList, err error) {
 	q := o.newQuery(ctx)

@@ -1,0 +1,61 @@
+// Element construction. Strings become text nodes and are never parsed as HTML.
+
+/**
+ * @template {Element} T
+ * @param {T} element
+ * @param {Record<string, string>} attributes
+ * @param {Content[]} children
+ */
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  for (const child of children) if (child) element.append(child);
+  return element;
+}
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string>} attributes
+ * @param {Content[]} children
+ */
+export function createElement(tag, attributes, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string>} attributes
+ * @param {Content[]} children
+ */
+export function createSVGElement(tag, attributes, ...children) {
+  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+/** @param {string} selector */
+export function findElement(selector) {
+  const element = document.querySelector(selector);
+  if (!element) throw new Error(`no element matches selector ${selector}`);
+  return element;
+}
+
+/**
+ * Makes target equal to source, whose children it may take. It keeps the nodes
+ * that match, so that a refresh preserves focus, selection, scrolling and typed text.
+ * @param {ChildNode} target
+ * @param {ChildNode} source
+ */
+export function patchNode(target, source) {
+  if (target.isEqualNode(source)) return;
+  if (!(target instanceof Element && source instanceof Element && target.tagName === source.tagName)) {
+    target.replaceWith(source);
+    return;
+  }
+  for (const name of target.getAttributeNames()) if (!source.hasAttribute(name)) target.removeAttribute(name);
+  for (const { name, value } of source.attributes) if (target.getAttribute(name) !== value) target.setAttribute(name, value);
+  const children = [...source.childNodes];
+  while (target.childNodes.length > children.length) target.lastChild?.remove();
+  for (const [index, child] of children.entries()) {
+    const existing = target.childNodes[index];
+    if (existing) patchNode(existing, child);
+    else target.append(child);
+  }
+}

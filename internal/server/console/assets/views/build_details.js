@@ -1,0 +1,185 @@
+// One partition, want or run.
+
+import { fetchBuildList, fetchJSON, formatItemPath, hasErrorCode } from "../api.js";
+import {
+  renderEmptyState,
+  renderFields,
+  renderHeading,
+  renderLink,
+  renderMirrorWarning,
+  renderNote,
+  renderPreformatted,
+  renderSection,
+  renderState,
+  renderTable,
+} from "../components.js";
+import { createElement } from "../dom.js";
+import { extractRealm, formatCount, formatTime } from "../format.js";
+import {
+  partitionColumn,
+  renderPartitionLink,
+  renderRunLink,
+  renderWantLink,
+  runColumn,
+  runColumns,
+  wantColumns,
+} from "./build_lists.js";
+
+/** @type {View} */
+export async function loadPartition(query, status, signal) {
+  /** @type {Partition} */
+  const partition = await fetchJSON(formatItemPath("partitions", query.name), {}, signal).catch((error) => {
+    // A want can name a partition that no job matches.
+    if (!hasErrorCode(error, "not_found")) throw error;
+    return { partition: query.name, state: "missing", message: error.message };
+  });
+  const { partition: name, output } = partition;
+  const owner = extractRealm(name);
+  return [
+    renderHeading(name, renderState(partition.state)),
+    renderMirrorWarning(status, owner),
+    renderFields({
+      Realm: owner,
+      Job: partition.job,
+      "Latest run": renderRunLink(partition.run_id),
+      Message: partition.message,
+      Updated: formatTime(partition.updated_at),
+      Output: output && `${formatCount(output.size_bytes)} bytes, SHA-256 ${output.sha256}`,
+      "Output URI": output?.uri,
+    }),
+    ...(await Promise.all([
+      loadRelatedItems("wants", "Wants", wantColumns, [...new Set([status.realm, owner])], name, signal),
+      loadRelatedItems("runs", "Runs", runColumns, [owner], name, signal),
+    ])),
+    renderInstances("Inputs", partition.inputs),
+    renderInstances("Consumers", partition.consumers),
+  ];
+}
+
+/**
+ * Lists the recent items of realms that name partition. It skips a realm that the user cannot read.
+ * @template {"wants" | "runs"} Kind
+ * @param {Kind} kind
+ * @param {string} title
+ * @param {Column<BuildItems[Kind]>[]} columns
+ * @param {string[]} realms
+ * @param {string} partition
+ * @param {AbortSignal} signal
+ */
+async function loadRelatedItems(kind, title, columns, realms, partition, signal) {
+  const items = [];
+  let isComplete = true;
+  for (const realm of realms) {
+    try {
+      const page = await fetchBuildList(kind, { realm, partition_prefix: partition }, signal);
+      items.push(...page.items.filter((item) => item.partition === partition));
+      isComplete &&= !page.next;
+    } catch (error) {
+      if (!hasErrorCode(error, "permission_denied")) throw error;
+    }
+  }
+  const owner = extractRealm(partition);
+  const searchLink = renderLink(`Search all ${kind} of ${owner}`, kind, {
+    realm: owner,
+    prefix: partition.slice(owner.length + 1),
+  });
+  return renderSection(
+    title,
+    renderTable(
+      columns.filter((column) => column !== partitionColumn),
+      items,
+      `No ${kind} found.`,
+    ),
+    !isComplete && renderNote(`Only the newest ${kind} were searched. `, searchLink),
+  );
+}
+
+/**
+ * @param {string} title
+ * @param {Instance[] | undefined} instances
+ */
+function renderInstances(title, instances) {
+  return instances && renderSection(title, renderTable([partitionColumn, runColumn], instances, "None."));
+}
+
+/** @type {View} */
+export async function loadWant(query, status, signal) {
+  /** @type {{want: Want, blockers: Blocker[]}} */
+  const { want, blockers } = await fetchJSON(`${formatItemPath("wants", query.id)}/why`, {}, signal);
+  return [
+    renderHeading(`Want ${want.id}`, renderState(want.state), want.pending_delivery && renderState("pending_delivery")),
+    renderMirrorWarning(status, extractRealm(want.partition)),
+    renderFields({
+      Partition: renderPartitionLink(want),
+      Realm: want.realm,
+      Source: want.source,
+      Run: renderRunLink(want.run_id),
+      Message: want.message,
+      Created: formatTime(want.created_at),
+      Expires: formatTime(want.expires_at),
+      Ended: formatTime(want.ended_at),
+    }),
+    renderSection(
+      "Blockers",
+      renderTable(
+        [
+          { title: "Kind", render: (blocker) => renderState(blocker.kind) },
+          { title: "Input depth", className: "number", render: (blocker) => String(blocker.depth) },
+          partitionColumn,
+          { title: "Reason", className: "wrap", render: (blocker) => blocker.message },
+          runColumn,
+        ],
+        blockers,
+        "Nothing blocks this want.",
+      ),
+    ),
+  ];
+}
+
+/** @type {View} */
+export async function loadRun(query, status, signal) {
+  const path = formatItemPath("runs", query.id);
+  /** @type {Run} */
+  const run = await fetchJSON(path, {}, signal);
+  const log = await fetchLog(`${path}/logs`, signal);
+  return [
+    renderHeading(`Run ${run.id}`, renderState(run.state)),
+    renderMirrorWarning(status, run.realm),
+    renderFields({
+      Partition: renderPartitionLink(run),
+      Wants: createElement(
+        "span",
+        { class: "links" },
+        ...(run.want_ids ?? []).map((id) => renderWantLink({ realm: run.realm, id })),
+      ),
+      Job: run.job,
+      Command: createElement("code", {}, JSON.stringify(run.command)),
+      Worker: run.worker,
+      Attempt: String(run.attempt),
+      Reason: run.reason,
+      Message: run.message,
+      Scheduled: formatTime(run.scheduled_at),
+      Started: formatTime(run.started_at),
+      Ended: formatTime(run.ended_at),
+    }),
+    renderSection("Log", log ? renderPreformatted(log) : renderEmptyState("The run has logged nothing.")),
+    renderInstances("Inputs", run.inputs),
+  ];
+}
+
+/**
+ * Returns all pages of a run's log so far.
+ * @param {string} path
+ * @param {AbortSignal} signal
+ */
+async function fetchLog(path, signal) {
+  let bytes = "";
+  for (let from = 0, hasMore = true; hasMore;) {
+    /** @type {{data_base64: string | null, next: number, end: boolean}} */
+    const page = await fetchJSON(path, { from: String(from) }, signal);
+    bytes += atob(page.data_base64 ?? "");
+    hasMore = !page.end && page.next > from;
+    from = page.next;
+  }
+  return new TextDecoder().decode(Uint8Array.from(bytes, (character) => character.charCodeAt(0)));
+}

@@ -1,0 +1,100 @@
+// The partition grid: one table per dataset, with a row per realm and a column per path.
+
+import { fetchJSON } from "../api.js";
+import {
+  formatViewURL,
+  renderEmptyState,
+  renderFilterForm,
+  renderHeading,
+  renderInput,
+  renderLink,
+  renderNote,
+  renderSection,
+  renderSelect,
+  renderState,
+  renderWarning,
+} from "../components.js";
+import { createElement } from "../dom.js";
+import { listRealmNames, listRemoteRealms } from "../remote_realms.js";
+
+/**
+ * A symbol per state, so that color is not the only indicator.
+ * @type {Record<string, string>}
+ */
+const symbols = { built: "✓", building: "›", waiting: "…", failed: "×", tainted: "!", missing: "" };
+
+/** @type {View} */
+export async function loadGrid(query, status, signal) {
+  /** @type {{datasets: Dataset[], truncated: boolean}} */
+  const grid = await fetchJSON("/console/grid", { realm: query.realm, prefix: query.prefix }, signal);
+  const legend = Object.entries(symbols).map(([state, symbol]) =>
+    createElement("li", {}, createElement("span", { class: "cell", "data-state": state }, symbol), state),
+  );
+  const emptyMessage = query.prefix ? `No partition path starts with ${query.prefix}` : "No partition has been requested yet.";
+  return [
+    renderHeading("Partitions", renderNote("Those of the latest wants. Select a realm's name to list all of its partitions.")),
+    renderFilterForm(
+      "grid",
+      renderSelect("Realm", "realm", ["", ...listRealmNames(status)], query.realm),
+      renderInput("Path prefix", "prefix", query.prefix),
+    ),
+    grid.datasets.length === 0 ? renderEmptyState(emptyMessage) : createElement("ul", { class: "legend" }, ...legend),
+    grid.truncated && renderWarning("Some datasets are omitted. Select a realm or a path prefix."),
+    createElement("div", { class: "datasets" }, ...grid.datasets.map((dataset) => renderDataset(dataset, status))),
+  ];
+}
+
+/**
+ * Returns the prefix, up to a separator, that all names share.
+ * @param {string[]} names
+ */
+function findCommonPrefix(names) {
+  const first = names[0] ?? "";
+  const candidates = [...first.matchAll(/[-_=T](?=.)/g)].map((match) => first.slice(0, match.index + 1));
+  const shared = candidates.filter((prefix) => names.length > 1 && names.every((name) => name.startsWith(prefix)));
+  // A time of day stays whole.
+  return shared.find((prefix) => /\dT$/.test(prefix)) ?? shared.at(-1) ?? "";
+}
+
+/**
+ * @param {Dataset} dataset
+ * @param {Status} status
+ */
+function renderDataset(dataset, status) {
+  const commonPrefix = findCommonPrefix(dataset.columns);
+  const staleRemotes = listRemoteRealms(status).filter((remote) => remote.inboundBacklog === undefined);
+  const titles = dataset.columns.map((column) =>
+    createElement("th", { title: column }, createElement("span", {}, column.slice(commonPrefix.length))),
+  );
+  const rows = dataset.realms.map((realm, rowIndex) => {
+    const staleRemote = staleRemotes.find(({ mirror }) => mirror.realm === realm);
+    return createElement(
+      "tr",
+      {},
+      createElement("th", { scope: "row" }, renderLink(realm, "partitions", { realm, prefix: dataset.prefix })),
+      ...(dataset.states[rowIndex] ?? []).map((state, index) =>
+        renderCell(`${realm}/${dataset.prefix}${dataset.columns[index]}`, state),
+      ),
+      staleRemote && createElement("td", {}, renderState(staleRemote.state)),
+    );
+  });
+  const head = createElement("thead", {}, createElement("tr", {}, createElement("td", {}), ...titles));
+  const table = createElement("table", { class: "grid" }, head, createElement("tbody", {}, ...rows));
+  return renderSection(`${dataset.prefix}${commonPrefix}…`, createElement("div", { class: "panel" }, table));
+}
+
+/**
+ * @param {string} name
+ * @param {string} state
+ */
+function renderCell(name, state) {
+  const title = `${name}: ${state}`;
+  const attributes = {
+    class: "cell",
+    "data-state": state,
+    href: formatViewURL("partition", { name }),
+    title,
+    "aria-label": title,
+  };
+  return createElement("td", {}, createElement("a", attributes, symbols[state]));
+}

@@ -1,0 +1,126 @@
+// The stream browser: a realm's streams, a stream's events, and one event.
+
+import { fetchJSON, fetchStreamPage, formatItemPath, formatQuery } from "../api.js";
+import {
+  renderEmptyState,
+  renderFields,
+  renderFilterForm,
+  renderHeading,
+  renderInput,
+  renderLink,
+  renderMirrorWarning,
+  renderNote,
+  renderPager,
+  renderPreformatted,
+  renderSection,
+  renderSelect,
+  renderState,
+  renderTable,
+} from "../components.js";
+import { createElement } from "../dom.js";
+import { extractRealm, formatCount, formatTime } from "../format.js";
+import { listRealmNames } from "../remote_realms.js";
+
+const previewLength = 200;
+
+/** @type {View} */
+export async function loadStreams(query, status, signal) {
+  const realm = query.realm ?? status.realm;
+  const prefix = `${realm}/${query.prefix ?? ""}`;
+  /** @type {StreamList} */
+  const page = await fetchJSON("/v1/streams", { prefix, after: query.after, limit: "100", consistency: "stale" }, signal);
+  return [
+    renderHeading("Streams"),
+    renderFilterForm(
+      "streams",
+      renderSelect("Realm", "realm", listRealmNames(status), realm),
+      renderInput("Name prefix", "prefix", query.prefix),
+    ),
+    renderMirrorWarning(status, realm),
+    renderTable(
+      [
+        { title: "Stream", className: "wrap", render: ({ stream }) => renderLink(stream, "stream", { name: stream }) },
+        { title: "Events", className: "number", render: (info) => formatCount(info.last_version + 1) },
+        { title: "State", render: (info) => renderState(info.sealed ? "sealed" : "open") },
+      ],
+      page.streams,
+      `No stream starts with ${prefix}`,
+    ),
+    renderPager("streams", query, page.end ? undefined : page.streams.at(-1)?.stream),
+  ];
+}
+
+/**
+ * Lists events newest first. The parameter `after` is the first version shown.
+ * @type {View}
+ */
+export async function loadStream(query, status, signal) {
+  const name = query.name ?? "";
+  const page = await fetchStreamPage(name, { direction: "backward", from: query.after, limit: "50" }, signal);
+  const oldestVersion = page.events.at(-1)?.version ?? 0;
+  return [
+    renderHeading(name, page.sealed && renderState("sealed"), renderNote(`Last version ${page.last_version}`)),
+    renderFilterForm(
+      "stream",
+      createElement("input", { type: "hidden", name: "name", value: name }),
+      renderInput("Backward from version", "after", query.after),
+    ),
+    renderMirrorWarning(status, extractRealm(name)),
+    renderTable(
+      [
+        { title: "Version", className: "number", render: (event) => String(event.version) },
+        { title: "Type", render: (event) => renderLink(event.type, "event", { stream: name, version: String(event.version) }) },
+        { title: "Time", render: (event) => formatTime(event.time) },
+        {
+          title: "Data",
+          className: "preview",
+          render: (event) => formatPayload(event.data, event.data_base64, 0).slice(0, previewLength),
+        },
+      ],
+      page.events,
+      "The stream has no events in this range.",
+    ),
+    renderPager("stream", query, oldestVersion > 0 ? String(oldestVersion - 1) : undefined),
+  ];
+}
+
+/** @type {View} */
+export async function loadEvent(query, _status, signal) {
+  const selection = { from: query.version, limit: "1" };
+  const [event] = (await fetchStreamPage(query.stream, selection, signal)).events;
+  if (!event) throw new Error(`Stream ${query.stream} has no version ${query.version}.`);
+  return [
+    renderHeading(
+      event.type,
+      createElement("a", { href: formatItemPath("streams", event.stream) + formatQuery(selection) }, "Raw JSON"),
+    ),
+    renderFields({
+      Stream: renderLink(event.stream, "stream", { name: event.stream }),
+      Version: String(event.version),
+      Position: String(event.position),
+      ID: event.id,
+      Time: event.time,
+    }),
+    renderPayload("Data", formatPayload(event.data, event.data_base64, 2)),
+    renderPayload("Metadata", formatPayload(event.metadata, event.metadata_base64, 2)),
+  ];
+}
+
+/**
+ * @param {string} title
+ * @param {string} text
+ */
+function renderPayload(title, text) {
+  return renderSection(title, text ? renderPreformatted(text) : renderEmptyState("Empty."));
+}
+
+/**
+ * @param {unknown} value
+ * @param {string | undefined} base64
+ * @param {number} indentation
+ */
+function formatPayload(value, base64, indentation) {
+  if (base64 === "") return "";
+  if (value !== undefined) return JSON.stringify(value, null, indentation);
+  return base64 ? `base64: ${base64}` : "";
+}

@@ -1,0 +1,165 @@
+// Types for tsc only. Those of the API have the fields of the Go package api that the console reads.
+
+type Content = Node | string | undefined | false;
+type Query = Record<string, string | undefined>;
+
+/** Loads a view. `query` has the parameters of its link, and `signal` aborts when the user leaves it. */
+type View = (query: Query, status: Status, signal: AbortSignal) => Promise<Content[]>;
+
+interface JSON {
+  rawJSON(text: string): unknown;
+  parse(text: string, reviver: (key: string, value: unknown, context: { source: string }) => unknown): any;
+}
+
+interface Status {
+  realm: string;
+  node: string;
+  state: string;
+  leader: string;
+  term: number;
+  position: number;
+  cursor: number;
+  ready: boolean;
+  detail?: string;
+  release: string;
+  members: Member[];
+  mirrors: MirrorStatus[];
+  links: LinkStatus[];
+}
+
+interface Member {
+  name: string;
+  peer_address: string;
+  grpc_address: string;
+  http_address: string;
+  learner: boolean;
+}
+
+interface MirrorStatus {
+  realm: string;
+  position: number;
+  source_position: number;
+  last_contact: string | null;
+  events_per_second: number;
+  fork?: string;
+}
+
+interface LinkStatus {
+  realm: string;
+  connected: boolean;
+  last_contact: string | null;
+  backlog: number;
+  node?: string;
+  remote_node?: string;
+}
+
+interface StoredEvent {
+  stream: string;
+  version: number;
+  position: number;
+  id: string;
+  type: string;
+  time: string;
+  data?: unknown;
+  data_base64?: string;
+  metadata?: unknown;
+  metadata_base64?: string;
+}
+
+interface StreamPage {
+  events: StoredEvent[];
+  last_version: number;
+  sealed: boolean;
+}
+
+interface StreamList {
+  streams: { stream: string; last_version: number; sealed: boolean }[];
+  end: boolean;
+}
+
+interface Instance {
+  partition: string;
+  run_id: string;
+}
+
+interface Partition {
+  partition: string;
+  state: string;
+  job?: string;
+  run_id?: string;
+  message?: string;
+  updated_at?: string;
+  output?: { size_bytes: number; sha256: string; uri?: string };
+  inputs?: Instance[];
+  consumers?: Instance[];
+}
+
+interface Want {
+  id: string;
+  realm: string;
+  partition: string;
+  state: string;
+  source: string;
+  pending_delivery?: boolean;
+  run_id?: string;
+  message?: string;
+  created_at: string;
+  expires_at?: string;
+  ended_at?: string;
+}
+
+interface Blocker {
+  kind: string;
+  partition: string;
+  depth: number;
+  run_id?: string;
+  message: string;
+}
+
+interface Run {
+  id: string;
+  realm: string;
+  partition: string;
+  state: string;
+  want_ids: string[] | null;
+  job: string;
+  command: string[];
+  worker: string;
+  attempt: number;
+  inputs?: Instance[];
+  reason?: string;
+  message?: string;
+  scheduled_at: string;
+  started_at?: string;
+  ended_at?: string;
+}
+
+interface BuildWorker {
+  name: string;
+  realm: string;
+  state: string;
+  slots: number;
+  labels?: string[];
+  registered_at: string;
+}
+
+interface Dataset {
+  prefix: string;
+  realms: string[];
+  columns: string[];
+  states: string[][];
+}
+
+/** The item type of each build list, by its name in the path and in the answer. */
+interface BuildItems {
+  wants: Want;
+  runs: Run;
+  partitions: Partition;
+  workers: BuildWorker;
+}
+
+interface Column<Row> {
+  title: string;
+  render: (row: Row) => Content;
+  className?: "number" | "wrap" | "preview";
+}

@@ -1,0 +1,41 @@
+# Console
+
+## No framework and no build step
+
+`go install` must produce the whole product, so the sources are the served files. Elements are built from text nodes,
+and the policy `trusted-types 'none'` makes the browser refuse HTML strings altogether. Replacing the page at each
+refresh would lose typed text and focus, so a short `patchNode` updates it in place.
+
+## Unknown is not zero
+
+At headquarters, `source_position - position` of a cut site stays at its last value, usually 0, while the real backlog
+grows. The console shows `unknown`, leaves a gap in the chart, and says beside the total how many realms it omits.
+Ages use the node's `Date` header, not the browser's clock.
+
+## The partition grid
+
+The API lists partitions in name order, so its first page is the oldest history, and a partition that waits for its
+first run is not listed at all. The grid therefore takes its names from recent wants. It is assembled on the node,
+through the authorizing decorators, because a browser would need over a hundred requests for 40 sites.
+
+Measured on `dev --demo --sites 40 --nodes 1 --hq-nodes 3`, three requests each. The load average was 200 to 460 on 32
+vCPUs, and the CPU time includes the node's other work, so the figures are rough.
+
+| Names from | States from | Cells | CPU seconds per request |
+| --- | --- | --- | --- |
+| `ListWants` per realm | `GetPartition` per cell | 2,522 | 1.41, 1.33, 1.51 |
+| `ListWants` per realm | `ListPartitions` per row | 2,682 | 1.82, 1.28, 1.45 |
+| One backward read of the want streams per realm (chosen) | `ListPartitions` per row | 2,962 | 0.59, 0.53, 0.63 |
+
+The first guess, that thousands of linearizable `GetPartition` calls were the cost, was wrong. The profile put 62% in
+`ListWants`, which reads single events for each want and decodes part of a block for each of them. The row reads stayed
+anyway, because `GetPartition` fails for a name that no job matches, which would fail the whole grid.
+
+The grid is still the most expensive view. It refreshes every 10 s, a view waits at least four times its load time, and a
+hidden tab sends nothing.
+
+## What the screenshots with 40 sites changed
+
+- A report's 40 inputs were shown partly as `missing` instead of `waiting`. The grid now also reads the active local wants.
+- Sparklines to the right of their numbers moved the numbers away from the column titles; they are on the left now.
+- A fixed one-minute axis left a new page's charts nearly empty; the axis now grows in 5 s steps at first.
