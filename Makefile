@@ -72,3 +72,8 @@ $(CONSOLE_DIR)/node_modules/.package-lock.json: $(CONSOLE_DIR)/package-lock.json
 # Needs chromium on PATH, or the path of a Chromium or Chrome in REALMLOG_TEST_BROWSER.
 test-browser:
 	go test -tags browser -count=1 $(TEST_FLAGS) ./test/browser
+
+# Prints each operation through each client interface. INTERFACES_FLAGS='-cells sensor/replay' selects cells.
+.PHONY: bench-interfaces
+bench-interfaces:
+	@go test ./test/interfaces -run '^$$' -bench Interfaces -benchtime 1x $(INTERFACES_FLAGS)

@@ -1,225 +1,187 @@
 package interfaces
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
+	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
-	"path/filepath"
-	"strconv"
+	"regexp"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
+	"text/tabwriter"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/kolvana/realmlog/api"
-	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/workload"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
-// replayEventCount is the count of events, after the realm's first, that each replay reads.
-const replayEventCount = 1_000_000
+var (
+	cellPattern      = flag.String("cells", "", "measure only the cells whose DATA/OPERATION/INTERFACE matches this `regexp`")
+	profileDirectory = flag.String("node-profiles", "", "write a CPU profile of the leader for each cell to this `directory`")
+	cellDuration     = flag.Duration("cell-duration", 500*time.Millisecond, "how long a cell starts new calls")
+)
 
-// benchmarkRealm is five nodes, used through their leader.
-type benchmarkRealm struct {
-	store       *client.Client
-	node        httpNode
-	grpcAddress string
-	lastID      atomic.Int64
+// dataSet is the history of one fleet. The stream of sensor 0 is the hot one.
+type dataSet struct {
+	name string
+	// With sites, they share the events, and HQ reads their mirrors.
+	siteCount, eventCount, writerCount int
+	// payloadBytes selects incompressible payloads of that size; 0 selects sensor readings.
+	payloadBytes int
+	// hasColdStreams gives all but every tenth event its own stream, instead of a Zipf distribution.
+	hasColdStreams bool
+	operations     string
 }
 
-// BenchmarkInterfaces reports events/s through each interface, with sensor events.
+var dataSets = []dataSet{
+	{name: "sensor", eventCount: 1_000_000, writerCount: 1000, operations: "replay|prefix|type|hot-stream|cold-streams|append|append-hot|subscribers"},
+	{name: "4-sites", eventCount: 1_000_000, siteCount: 4, operations: "merged|type"},
+	{name: "100B", eventCount: 2_240_000, writerCount: 1000, payloadBytes: 100, hasColdStreams: true, operations: "replay|cold-streams|append"},
+	{name: "10KiB", eventCount: 16_000, writerCount: 100, payloadBytes: 10 << 10, operations: "replay|hot-stream|append"},
+	{name: "1MiB", eventCount: 160, writerCount: 8, payloadBytes: 1 << 20, operations: "replay|hot-stream|append"},
+}
+
+const matrixLegend = `Cells: events/s (µs of the leader's CPU per event), and the p99 latency in ms of concurrent calls or deliveries.
+cold-streams counts whole streams read by 64 callers. The CLI appends by importing a file.
+1,000 subscribers (100 for kurrent, which has one message per event) follow 750 events/s.`
+
+// BenchmarkInterfaces prints a table of each operation through each interface, on five nodes.
 func BenchmarkInterfaces(b *testing.B) {
-	local := harness.Start(b, harness.Options{Shape: harness.Shape{HQNodes: 5}})
-	leader := local.WaitForLeader("hq")
-	realm := &benchmarkRealm{store: local.NewClient("hq"), node: httpNode(leader.HTTPAddress), grpcAddress: leader.GRPCAddress}
-	path := writeSensorLines(b)
-	startedAt := time.Now()
-	require.Contains(b, local.RunCommand("hq", "append", "--file", path).Stdout, fmt.Sprint(replayEventCount, " events appended"))
-	importSeconds := time.Since(startedAt).Seconds()
-	b.Run("import/cli", func(b *testing.B) { b.ReportMetric(replayEventCount/importSeconds, "events/s") })
-	for _, measurement := range []struct {
-		name string
-		run  func(*testing.B) (eventCount int)
-	}{
-		{"replay/client", realm.replayWithClient},
-		{"replay/http", realm.replayWithHTTP},
-		{"replay/sse", realm.replayWithServerSentEvents},
-		{"replay/cli", realm.replayWithCLI},
-		{"read/client", realm.readStreamWithClient},
-		{"append/client", realm.appendWithClient},
-		{"append/unary", realm.appendWithUnaryCalls},
-		{"append/http", realm.appendWithHTTP},
-		{"subscribers/client", realm.deliverToSubscribers},
-	} {
-		b.Run(measurement.name, func(b *testing.B) {
-			eventCount := 0
-			for b.Loop() {
-				eventCount += measurement.run(b)
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "\t%s\n", strings.Join(interfaceNames, "\t"))
+	for _, data := range dataSets {
+		b.Run(data.name, func(b *testing.B) {
+			getRealm := sync.OnceValue(func() *benchmarkRealm { return startBenchmarkRealm(b, data) })
+			for operation := range strings.SplitSeq(data.operations, "|") {
+				if cells := measureRow(data, operation, getRealm); strings.Trim(cells, "\t") != "" {
+					fmt.Fprintf(table, "%s/%s%s\n", data.name, operation, cells)
+				}
 			}
-			b.ReportMetric(float64(eventCount)/b.Elapsed().Seconds(), "events/s")
 		})
 	}
+	fmt.Println(matrixLegend)
+	require.NoError(b, table.Flush())
 }
 
-func writeSensorLines(b *testing.B) (path string) {
-	random := rand.New(rand.NewPCG(1, 1))
-	selector := workload.NewSensorSelector(random, 50_000)
-	var lines []byte
-	for range replayEventCount {
-		sensor := int(selector.Uint64())
-		event := workload.NewSensorEvent(random, sensor, time.Now())
-		lines = fmt.Appendf(lines, `{"stream":"hq/%s","id":"%s","type":"%s","data":%s}`+"\n", workload.FormatSensorName(sensor), event.ID, event.Type, event.Data)
-	}
-	path = filepath.Join(b.TempDir(), "events.jsonl")
-	require.NoError(b, os.WriteFile(path, lines, 0o600))
-	return path
-}
-
-func (r *benchmarkRealm) replayWithClient(b *testing.B) (eventCount int) {
-	for event, err := range api.ReplayEvents(b.Context(), r.store, api.ReadEventsRequest{After: 1}) {
-		if eventCount++; err != nil || int(event.Position) != eventCount+1 {
-			b.Fatalf("event %d has position %d: %v", eventCount, event.Position, err)
+func measureRow(data dataSet, operation string, getRealm func() *benchmarkRealm) (cells string) {
+	for _, name := range interfaceNames {
+		if cells += "\t"; regexp.MustCompile(*cellPattern).MatchString(data.name + "/" + operation + "/" + name) {
+			cells += getRealm().measureOperation(operation, getRealm().drivers[name])
 		}
 	}
-	require.Equal(b, replayEventCount, eventCount)
-	return eventCount
+	return cells
 }
 
-func (r *benchmarkRealm) readStreamWithClient(b *testing.B) (eventCount int) {
-	for event, err := range api.ReadStreamEvents(b.Context(), r.store, api.ReadStreamRequest{Stream: "hq/" + workload.FormatSensorName(0)}) {
-		if err != nil || int(event.Version) != eventCount {
-			b.Fatalf("event %d has version %d: %v", eventCount, event.Version, err)
+// idSet identifies a set of events by their IDs.
+type idSet struct{ count, hashSum uint64 }
+
+func (s *idSet) addID(id string) { s.count, s.hashSum = s.count+1, s.hashSum+xxh3.HashString(id) }
+
+// benchmarkRealm is HQ, used through its leader.
+type benchmarkRealm struct {
+	dataSet
+	b       *testing.B
+	local   *harness.Fleet
+	leader  *fleet.Node
+	drivers map[string]driver
+	// The expected results of reads. sensors is indexed by sensor number.
+	all, alarms, prefixed idSet
+	sensors               []idSet
+}
+
+const (
+	zipfStreamCount = 50_000
+	// One event in alarmInterval has alarmType.
+	alarmType, alarmInterval = "Alarm", 100
+)
+
+// selectedPrefix matches the streams of sensors 100 to 199.
+var selectedPrefix = strings.TrimSuffix(formatSensorStream("hq", 100), "00")
+
+func formatSensorStream(realm string, sensor int) string {
+	return realm + "/" + workload.FormatSensorName(sensor)
+}
+
+func startBenchmarkRealm(b *testing.B, data dataSet) *benchmarkRealm {
+	local := harness.Start(b, harness.Options{Shape: harness.Shape{HQNodes: 5, Sites: data.siteCount, Nodes: 1}})
+	r := &benchmarkRealm{dataSet: data, b: b, local: local, sensors: make([]idSet, max(zipfStreamCount, data.eventCount))}
+	for _, realm := range local.Realms() {
+		if data.siteCount == 0 {
+			r.fillRealm(realm.Name, data.eventCount)
+		} else if realm.Name != "hq" {
+			r.fillRealm(realm.Name, data.eventCount/data.siteCount)
+			local.WaitForMirror("hq", realm.Name)
 		}
-		eventCount++
 	}
-	return eventCount
+	r.leader = local.WaitForLeader("hq")
+	r.drivers = connectDrivers(b, local, r.leader)
+	return r
 }
 
-// replayWithHTTP does not parse the events, so that it measures the node.
-func (r *benchmarkRealm) replayWithHTTP(b *testing.B) (eventCount int) {
-	for page := new(bytes.Buffer); !bytes.HasSuffix(page.Bytes(), []byte(`"end":true}`+"\n")); {
-		page.Reset()
-		response := r.node.send(b, http.MethodGet, fmt.Sprint("/v1/events?limit=10000&after=", eventCount+1), nil)
-		_, err := page.ReadFrom(response.Body)
-		require.NoError(b, err)
-		require.NoError(b, response.Body.Close())
-		require.Equal(b, http.StatusOK, response.StatusCode)
-		eventCount += bytes.Count(page.Bytes(), []byte(`{"stream":`))
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), 0)) }
+
+func (d dataSet) newEvent(random *rand.Rand, sensor int) api.NewEvent {
+	event := workload.NewSensorEvent(random, sensor, time.Now())
+	if d.payloadBytes > 0 {
+		payload := make([]byte, 0, d.payloadBytes+8)
+		for len(payload) < d.payloadBytes {
+			payload = binary.LittleEndian.AppendUint64(payload, random.Uint64())
+		}
+		event.Data, event.Binary = payload[:d.payloadBytes], true
 	}
-	require.Equal(b, replayEventCount, eventCount)
-	return eventCount
+	return event
 }
 
-func (r *benchmarkRealm) replayWithServerSentEvents(b *testing.B) int {
-	stream := r.node.subscribe(b, "/v1/events", "1")
-	for range 3 * (replayEventCount - 1) {
-		_, _ = stream.ReadSlice('\n')
-	}
-	line, err := stream.ReadString('\n')
-	require.NoError(b, err)
-	require.Equal(b, fmt.Sprintln("id:", replayEventCount+1), line)
-	return replayEventCount
-}
-
-type lineCounter int
-
-func (c *lineCounter) Write(text []byte) (int, error) {
-	*c += lineCounter(bytes.Count(text, []byte("\n")))
-	return len(text), nil
-}
-
-func (r *benchmarkRealm) replayWithCLI(b *testing.B) int {
-	var lineCount lineCounter
-	command := harness.NewCommand(b.Context(), b, "replay", "--json", "--after=1", "--endpoint", r.grpcAddress)
-	command.Stdout = &lineCount
-	require.NoError(b, command.Run())
-	require.EqualValues(b, replayEventCount, lineCount)
-	return replayEventCount
-}
-
-// appendConcurrently makes eventCount single-event appends to 50,000 streams from writerCount goroutines.
-func (r *benchmarkRealm) appendConcurrently(b *testing.B, writerCount, eventCount int, appendEvent func(stream string, event api.NewEvent) error) int {
-	template := workload.NewSensorEvent(rand.New(rand.NewPCG(1, 1)), 0, time.Now())
+func (r *benchmarkRealm) fillRealm(realm string, eventCount int) {
+	store, random := r.local.NewClient(realm), newRandom()
+	selector := workload.NewSensorSelector(random, zipfStreamCount)
+	batchEvents := min(2000, (4<<20)/max(1, r.payloadBytes))
 	var group errgroup.Group
-	for range writerCount {
-		group.Go(func() (err error) {
-			for count := 0; err == nil && count < eventCount/writerCount; count++ {
-				event, id := template, int(r.lastID.Add(1))
-				event.ID = strconv.Itoa(id)
-				err = appendEvent("hq/live-"+strconv.Itoa(id%50_000), event)
+	group.SetLimit(4)
+	for start := 0; start < eventCount; start += batchEvents {
+		batch := map[string][]api.NewEvent{}
+		for index := start; index < min(eventCount, start+batchEvents); index++ {
+			sensor := int(selector.Uint64())
+			if r.hasColdStreams {
+				sensor = index * min(1, index%10)
 			}
-			return err
-		})
+			stream, event := formatSensorStream(realm, sensor), r.newEvent(random, sensor)
+			if index%alarmInterval == 0 {
+				event.Type = alarmType
+			}
+			r.recordEvent(stream, sensor, event)
+			batch[stream] = append(batch[stream], event)
+		}
+		group.Go(func() error { return appendBatch(r.b.Context(), store, batch) })
 	}
-	require.NoError(b, group.Wait())
-	require.EqualValues(b, 1+replayEventCount+r.lastID.Load(), r.node.get(b, "/v1/events?direction=backward&limit=1").Events[0].Cursor)
-	return eventCount
+	require.NoError(r.b, group.Wait())
 }
 
-func (r *benchmarkRealm) appendThroughClient(stream string, event api.NewEvent) error {
-	_, err := r.store.Append(context.Background(), api.StreamAppend{Stream: stream, ExpectedVersion: api.AnyVersion, Events: []api.NewEvent{event}})
+func (r *benchmarkRealm) recordEvent(stream string, sensor int, event api.NewEvent) {
+	r.all.addID(event.ID)
+	r.sensors[sensor].addID(event.ID)
+	if event.Type == alarmType {
+		r.alarms.addID(event.ID)
+	}
+	if strings.HasPrefix(stream, selectedPrefix) {
+		r.prefixed.addID(event.ID)
+	}
+}
+
+func appendBatch(ctx context.Context, store api.Store, batch map[string][]api.NewEvent) error {
+	var appends []api.StreamAppend
+	for stream, events := range batch {
+		appends = append(appends, api.StreamAppend{Stream: stream, ExpectedVersion: api.AnyVersion, Events: events})
+	}
+	_, err := store.Append(ctx, appends...)
 	return err
-}
-
-func (r *benchmarkRealm) appendWithClient(b *testing.B) int {
-	return r.appendConcurrently(b, 4000, 1_000_000, r.appendThroughClient)
-}
-
-func (r *benchmarkRealm) appendWithUnaryCalls(b *testing.B) int {
-	connection, err := grpc.NewClient(r.grpcAddress, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
-	require.NoError(b, err)
-	defer connection.Close()
-	return r.appendConcurrently(b, 1000, 100_000, func(stream string, event api.NewEvent) error {
-		part := &pb.StreamAppend{Stream: stream, Expectation: pb.Expectation_EXPECTATION_ANY, Events: []*pb.NewEvent{{Id: event.ID, Type: event.Type, Data: event.Data}}}
-		_, err := pb.NewStoreClient(connection).Append(b.Context(), &pb.AppendRequest{Appends: []*pb.StreamAppend{part}})
-		return err
-	})
-}
-
-func (r *benchmarkRealm) appendWithHTTP(b *testing.B) int {
-	return r.appendConcurrently(b, 250, 100_000, func(stream string, event api.NewEvent) error {
-		body := fmt.Sprintf(`{"expected_version":"any","events":[{"id":"%s","type":"%s","data":%s}]}`, event.ID, event.Type, event.Data)
-		response, err := (&http.Client{Transport: transport}).Post("http://"+string(r.node)+"/v1/streams/"+stream, "application/json", strings.NewReader(body))
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		_, err = io.Copy(io.Discard, response.Body)
-		return err
-	})
-}
-
-// deliverToSubscribers returns the count of deliveries of live events to 1,000 subscribers.
-func (r *benchmarkRealm) deliverToSubscribers(b *testing.B) int {
-	const subscriberCount, eventCount = 1000, 2000
-	head := api.Cursor(1 + replayEventCount + r.lastID.Load())
-	var group errgroup.Group
-	for range subscriberCount {
-		group.Go(func() error {
-			cursor := head
-			for event, err := range api.SubscribeEvents(b.Context(), r.store, api.ReadEventsRequest{After: head}) {
-				if cursor++; err != nil || event.Cursor != cursor {
-					return fmt.Errorf("expected cursor %d, got %d: %w", cursor, event.Cursor, err)
-				}
-				if cursor == head+eventCount {
-					break
-				}
-			}
-			return nil
-		})
-	}
-	r.appendConcurrently(b, 10, eventCount, r.appendThroughClient)
-	require.NoError(b, group.Wait())
-	return subscriberCount * eventCount
 }
