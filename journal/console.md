@@ -19,7 +19,7 @@ first run is not listed at all. The grid therefore takes its names from recent w
 through the authorizing decorators, because a browser would need over a hundred requests for 40 sites.
 
 Measured on `dev --demo --sites 40 --nodes 1 --hq-nodes 3`, three requests each. The load average was 200 to 460 on 32
-vCPUs, and the CPU time includes the node's other work, so the figures are rough.
+vCPUs, and the CPU time includes the node's other work, so the figures are rough. For the last row, the host was also short of memory.
 
 | Names from | States from | Cells | CPU seconds per request |
 | --- | --- | --- | --- |
