@@ -5,9 +5,10 @@ build:
 	CGO_ENABLED=0 go build -trimpath -o bin/realmlog ./cmd/realmlog
 
 # TEST_FLAGS=-race enables the race detector, which needs a C compiler.
+# -count=1 disables the test cache, which does not see the binary that tests build.
 .PHONY: test
 test:
-	go test -timeout 60m $(TEST_FLAGS) ./...
+	go test -count=1 -timeout 60m $(TEST_FLAGS) ./...
 	go test -C benchmarks/peers $(TEST_FLAGS) ./...
 
 MODULES := . $(dir $(wildcard benchmarks/*/go.mod experiments/*/go.mod))

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -45,7 +44,6 @@ func buildBinary() (string, error) {
 		return "", fmt.Errorf("locate the module: %w", err)
 	}
 	moduleDirectory := strings.TrimSpace(string(output))
-	registerSourcesWithTestCache(moduleDirectory)
 	checkoutHash := sha256.Sum256([]byte(moduleDirectory))
 	directory, err := createSharedDirectory(fmt.Sprintf("%x-race-%t", checkoutHash[:6], IsRaceEnabled()))
 	if err != nil {
@@ -75,14 +73,6 @@ func removeUnusedBinaries(parentDirectory string) {
 		if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) > 24*time.Hour {
 			_ = os.Remove(path)
 		}
-	}
-}
-
-// registerSourcesWithTestCache lists the source directories. The go command
-// records what a test reads, and so discards a cached result when the binary's sources change.
-func registerSourcesWithTestCache(moduleDirectory string) {
-	for _, name := range []string{"api", "client", "cmd", "examples", "internal", "go.sum"} {
-		_ = filepath.WalkDir(filepath.Join(moduleDirectory, name), func(string, fs.DirEntry, error) error { return nil })
 	}
 }
 
