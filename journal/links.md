@@ -1,7 +1,7 @@
 # Links
 
 Problem: a site behind NAT must keep one working link, notice a silent failure, resume within 5 s of a heal at 600 ms
-round trip, and cost under 10 MB a day when idle. All figures are single runs on a loaded host (load 30 to 80 on 32
+round trip, and cost under 10 MB a day when idle. All figures are single runs on a loaded host (load 30 to 180 on 32
 vCPUs), from `go test ./test/e2e -run '^$' -bench Uplink -benchtime 1x` and `realmlog bench catchup --sites 1`.
 
 ## Connections
@@ -36,7 +36,7 @@ only starts new dials, and the old link is dropped if one of them succeeds first
 | --- | --- |
 | First version | 8.9 s (5.5 s at 100 ms) |
 | Data sent in the same tick as the last answer counts as unanswered; shorter probe delays | 5.4 s |
-| Round trip from pings, not from the handshake | not measured; about 4 s by calculation |
+| Round trip from pings, not from the handshake | 3.8 s (1.8 s at 100 ms) |
 
 Timing the handshake was a wrong guess: one that starts during a blackhole lasts until the heal.
 

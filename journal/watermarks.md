@@ -34,7 +34,8 @@ which bounds a node at 1,000 a second.
 | 80 ms, proposals every 25 ms (6 runs) | 141 to 194 ms | 49 |
 | 120 ms, proposals every 35 ms (10 runs) | 182 to 195 ms | 44 |
 
-The command is that of [pacing.md](pacing.md). At 80 ms, one site's p99 was 153 ms at 100 ms round trip and 404 ms at 600 ms.
+The command is that of [pacing.md](pacing.md). At 80 ms, one site's p99 was 153 ms at 100 ms round trip and 404 ms at 600 ms;
+at 120 ms, on a more loaded host, 256 and 469 ms.
 
 With 199 live origins a round takes 200 ms, which with the tail interval exceeds 250 ms on a short link. One journal
 file for all live tails would need one fsync per round. It is not built, and that fleet size was not measured here.
