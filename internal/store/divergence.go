@@ -62,7 +62,7 @@ func (s *Store) checkDivergence(ctx context.Context, log machine.Log) error {
 	}
 	conflicting := s.compareWithPeers(ctx, log, position).conflicting
 	for _, mark := range conflicting {
-		if s.isMajority(func(name string) bool { return conflicting[name] == mark }) {
+		if s.consensus.Status().HasMajority(func(name string) bool { return conflicting[name] == mark }) {
 			err := fmt.Errorf("log %s differs from the majority, which has %v; start this node again to rebuild it from its peers", log.Name, mark)
 			return errors.Join(err, vfs.WriteFileAtomic(s.config.FS, s.buildPath(divergedMarker), nil))
 		}

@@ -30,7 +30,7 @@ func (s *Store) Status() api.Status {
 			status.Detail = cmp.Or(status.Detail, err.Error())
 		}
 	}
-	if err := s.checkDiskAdmission(); err != nil {
+	if err := s.reserve.CheckAdmission(); err != nil {
 		status.Detail = cmp.Or(status.Detail, api.AsError(err, api.CodeDiskFull).Message)
 	}
 	return status

@@ -67,7 +67,7 @@ type Store struct {
 	repairMutex     sync.Mutex
 	damagedRanges   atomic.Uint64
 	repairedRanges  atomic.Uint64
-	disk            diskMonitor
+	reserve         *machine.DiskReserve
 	readinessTarget atomic.Pointer[machine.View]
 	// foundingMutex allows one Init or Restore at a time.
 	foundingMutex sync.Mutex
@@ -91,7 +91,7 @@ func Open(config Config) (*Store, error) {
 	if err := s.openComponents(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.checkFreeSpace()
+	s.reserve.CheckFreeSpace()
 	config.Network.Handle(TransferChannel, s.serveTransfer)
 	config.Network.Handle(probeChannel, s.serveProbe)
 	return s, nil
@@ -108,6 +108,10 @@ func (s *Store) openComponents() (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	s.reserve = &machine.DiskReserve{
+		Machine: s.machine, Node: s.config.Node, MinFreeBytes: s.config.MinFreeBytes,
+		ReadStatus: func() consensus.Status { return s.consensus.Status() },
 	}
 	config := s.config.Consensus
 	config.FS, config.Directory = s.config.FS, filepath.Join(s.config.Directory, "raft")
@@ -166,7 +170,7 @@ func (s *Store) OwnLog() *storage.Log { return s.machine.OwnLog() }
 func (s *Store) Append(appends []api.StreamAppend, done api.AppendCallback) {
 	if err := machine.ValidateAppend(s.config.Realm, appends); err != nil {
 		done(nil, err)
-	} else if err := s.checkDiskAdmission(); err != nil {
+	} else if err := s.reserve.CheckAdmission(); err != nil {
 		done(nil, err)
 	} else {
 		s.consensus.Propose(machine.NewProposal(machine.EncodeAppend(appends), done))
@@ -188,7 +192,7 @@ func (s *Store) commit(ctx context.Context, command []byte) error {
 // handleChange runs on the apply goroutine.
 func (s *Store) handleChange(change machine.Change) {
 	s.watchers.notifyEvents(change.Events)
-	s.countWrittenBytes(change.Events)
+	s.reserve.CountWrittenBytes(change.Events)
 	if change.Snapshot {
 		s.readinessTarget.Store(nil)
 		s.watchers.notifyPrefix("")

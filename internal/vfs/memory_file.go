@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"syscall"
@@ -58,11 +59,18 @@ func (f *memoryFile) Truncate(size int64) error {
 	return f.runOperation(OperationTruncate, func() error { return f.resize(int(size)) })
 }
 
+// Sync fails as on Linux: the unsynced data stays readable, but no later Sync makes it durable unless it is written again.
 func (f *memoryFile) Sync() error {
-	return f.runOperation(OperationSync, func() error {
+	err := f.runOperation(OperationSync, func() error {
 		f.inode.syncData()
 		return nil
 	})
+	if errors.Is(err, syscall.EIO) {
+		f.fs.mutex.Lock()
+		defer f.fs.mutex.Unlock()
+		f.inode.dirtyStart, f.inode.dirtyEnd = 0, 0
+	}
+	return err
 }
 
 func (f *memoryFile) Size() (size int64, err error) {

@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"errors"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -48,8 +46,8 @@ func (f *Faults) InjectAny() {
 		func() { r.Partition(shuffled[:half], shuffled[half+1:]) },
 		func() { f.dropLargeMessages(node) },
 		func() { f.takeBackup(node) },
-		func() { f.loseData(node, f.wipeDisk, f.restoreCopy, f.truncateWAL) },
-		func() { f.loseData(other, f.wipeDisk, f.restoreCopy, f.truncateWAL) },
+		func() { f.LoseData(node, f.wipeDisk, f.restoreCopy, f.TruncateFile(walDirectory)) },
+		func() { f.LoseData(other, f.wipeDisk, f.restoreCopy, f.TruncateFile(walDirectory)) },
 		func() { f.restartWithPowerLoss(other) },
 		other.Repair, other.Repair, other.Repair, other.Repair, r.Network.Heal, r.Network.Heal, f.RepairAll, f.RepairAll,
 	)()
@@ -64,8 +62,10 @@ func (f *Faults) InjectRollback(victims []*Node) {
 		victim.Kill, victim.Pause, victim.Repair, victim.Repair, r.Network.Heal,
 		func() { r.Partition([]*Node{victim}, r.Nodes) },
 		func() { f.takeBackup(victim) },
-		func() { f.loseData(victim, f.restoreImage) },
-		func() { f.loseData(victim, f.restoreImage, f.flipWALBit, f.removeWALFile, f.wipeDisk) },
+		func() { f.LoseData(victim, f.restoreImage) },
+		func() {
+			f.LoseData(victim, f.restoreImage, f.FlipBit(walDirectory), f.RemoveFile(walDirectory), f.wipeDisk)
+		},
 		func() { f.rollBackLatestCopies(victims) },
 	)()
 }
@@ -83,7 +83,7 @@ func (f *Faults) loseLatestCopies() {
 		r.Network.Heal()
 		r.Partition([]*Node{leader}, r.Nodes)
 		for _, holder := range holders {
-			f.loseData(holder, f.wipeDisk, f.restoreCopy)
+			f.LoseData(holder, f.wipeDisk, f.restoreCopy)
 		}
 	})
 }
@@ -178,14 +178,15 @@ func (f *Faults) CanLoseData(node *Node) bool {
 	return lossCount <= f.MaxLossCount
 }
 
-// loseData restarts node with its disk changed by one of damages.
-func (f *Faults) loseData(node *Node, damages ...func(*Node) error) {
+// LoseData restarts node with its disk changed by one of damages.
+func (f *Faults) LoseData(node *Node, damages ...Damage) {
 	if !f.CanLoseData(node) {
 		return
 	}
 	node.CutPower()
 	node.DataLost = true
 	node.DataLossCount++
+	node.Config.Logger.Info("fault: losing data")
 	node.CheckError(DrawItem(f.Realm.Scheduler, damages...)(node))
 	if f.Realm.Scheduler.DrawBool(0.2) {
 		node.ArmPowerLoss(f.Realm.Scheduler.Random.IntN(20))
@@ -217,42 +218,4 @@ func (f *Faults) restoreCopy(node *Node) error {
 	err := f.restoreImage(node)
 	node.FS = node.FS.Copy()
 	return err
-}
-
-// changeWALFile calls change on a random file of the WAL, if there is one.
-func (f *Faults) changeWALFile(node *Node, change func(path string, file vfs.File, offset int64) error) error {
-	directory := filepath.Join(RaftDirectory, "wal")
-	names, _ := node.FS.List(directory) // A node that never booted has no directory.
-	if len(names) == 0 {
-		return nil
-	}
-	path := filepath.Join(directory, DrawItem(f.Realm.Scheduler, names...))
-	file, err := node.FS.Open(path)
-	if err != nil {
-		return err
-	}
-	size, err := file.Size()
-	if size > 0 {
-		err = change(path, file, f.Realm.Scheduler.Random.Int64N(size))
-	}
-	return errors.Join(err, file.Sync(), file.Close(), node.FS.SyncDir(directory))
-}
-
-func (f *Faults) truncateWAL(node *Node) error {
-	return f.changeWALFile(node, func(_ string, file vfs.File, offset int64) error { return file.Truncate(offset) })
-}
-
-func (f *Faults) removeWALFile(node *Node) error {
-	return f.changeWALFile(node, func(path string, _ vfs.File, _ int64) error { return node.FS.Remove(path) })
-}
-
-func (f *Faults) flipWALBit(node *Node) error {
-	return f.changeWALFile(node, func(_ string, file vfs.File, offset int64) error {
-		value := make([]byte, 1)
-		if _, err := file.ReadAt(value, offset); err != nil {
-			return err
-		}
-		_, err := file.WriteAt([]byte{value[0] ^ 1}, offset)
-		return err
-	})
 }

@@ -100,6 +100,7 @@ func (n *Node) Start() {
 		return
 	}
 	n.BootCount++
+	n.Config.Logger.Info("booting", "boot_count", n.BootCount)
 	config, random := n.Config, n.realm.Scheduler.Random
 	config.FS = n.FS
 	started := &process{node: n, scheduler: n.realm.Scheduler, startedAt: n.realm.Scheduler.Now()}
@@ -130,6 +131,7 @@ func (n *Node) CheckError(err error) bool {
 
 // Kill ends the process. Unsynced data survives, and peers find their connections refused.
 func (n *Node) Kill() {
+	n.Config.Logger.Info("fault: the process ends")
 	n.process, n.FS = nil, n.FS.Clone()
 	for _, peer := range n.realm.Nodes {
 		n.realm.Network.Send(n.Name, peer.Name, 0, func() {
@@ -141,7 +143,10 @@ func (n *Node) Kill() {
 }
 
 // CutPower ends the process silently and keeps a random part of the unsynced data.
-func (n *Node) CutPower() { n.process, n.FS = nil, n.FS.Crash(n.realm.Scheduler.Random) }
+func (n *Node) CutPower() {
+	n.Config.Logger.Info("fault: power loss")
+	n.process, n.FS = nil, n.FS.Crash(n.realm.Scheduler.Random)
+}
 
 // ArmPowerLoss cuts the power after operationCount further disk operations.
 func (n *Node) ArmPowerLoss(operationCount int) {
@@ -155,11 +160,12 @@ func (n *Node) ArmPowerLoss(operationCount int) {
 
 // ArmIOError makes one call of operation return EIO, after skipCount further calls.
 func (n *Node) ArmIOError(operation vfs.Operation, skipCount int) {
-	n.FS.SetHook(func(current vfs.Operation, _ string) error {
+	n.FS.SetHook(func(current vfs.Operation, path string) error {
 		if current != operation {
 			return nil
 		}
 		if skipCount--; skipCount == -1 {
+			n.Config.Logger.Info("fault: EIO", "operation", operation, "path", path)
 			return syscall.EIO
 		}
 		return nil

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
 // RaftIndex is the number of an entry in the Raft log, from 1.
@@ -62,6 +63,15 @@ type Status struct {
 	ElectionCount uint64
 	// LogBytes is the memory that the Raft log takes.
 	LogBytes int64
+}
+
+// HasMajority reports whether isIncluded holds for a majority of the voters.
+func (s Status) HasMajority(isIncluded func(name string) bool) bool {
+	var membership wire.Membership
+	for _, member := range s.Members {
+		membership.Members = append(membership.Members, wire.Member{Member: member})
+	}
+	return membership.HasMajority(isIncluded)
 }
 
 // Future is the outcome of a read barrier or an administrative request. Unlike

@@ -87,7 +87,7 @@ func (b *builds) sendRequest() {
 	default:
 		batch.CreateWant(b.generateID(), model.WantCreated{Partition: name, Source: model.SourceUser})
 	}
-	b.realm.sendAppend(batch.Appends(), clientTimeout, func([]api.AppendResult, error) {})
+	b.realm.sendAppend(batch.Appends(), clientTimeout, ignoreAnswer)
 }
 
 func (b *builds) isIdle() bool { return len(b.state.Wants)+len(b.state.Runs)+len(b.state.Taints) == 0 }

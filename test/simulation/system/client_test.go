@@ -26,6 +26,8 @@ const (
 
 var eventTypes = []string{"Reading", "Reading", "Reading", "Alarm"}
 
+func ignoreAnswer([]api.AppendResult, error) {}
+
 // sendAppend makes one attempt through a random node of r, and calls done exactly once.
 func (r *realm) sendAppend(appends []api.StreamAppend, timeout time.Duration, done api.AppendCallback) {
 	r.sendAppendTo(r.drawServer(), appends, timeout, done)
@@ -56,7 +58,7 @@ func (r *realm) sendAppendTo(entry *server, appends []api.StreamAppend, timeout 
 			f.After(r.Network.Latency, func() { once.Do(func() { done(results, err) }) })
 		}
 	}
-	if entry := r.drawServer(); entry != nil {
+	if entry != nil {
 		entry.schedule(r.Network.DrawDelay(), func() { entry.shipper.routeAppend(request, receiveAnswer) })
 	} else {
 		receiveAnswer(nil, api.Errorf(api.CodeUnavailable, "the connection was refused"))
@@ -148,7 +150,7 @@ func (r *realm) drawRetry() []api.StreamAppend {
 
 // sendRequest sends a random append or read, most often for the streams of r.
 func (r *realm) sendRequest() {
-	f, owner, ignoreAnswer := r.fleet, r, func([]api.AppendResult, error) {}
+	f, owner := r.fleet, r
 	if f.DrawBool(0.4) {
 		owner = simulation.DrawItem(f.Scheduler, f.realms...)
 	}

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -81,11 +82,13 @@ func (r *realm) injectFault() {
 	case f.DrawBool(0.1):
 		operation := simulation.DrawItem(f.Scheduler, vfs.OperationSync, vfs.OperationSync, vfs.OperationSyncDir, vfs.OperationWrite,
 			vfs.OperationRead, vfs.OperationCreate, vfs.OperationRename, vfs.OperationRemove)
-		f.logger.Info("arming EIO", "node", node.Name, "operation", operation)
 		node.ArmIOError(operation, f.Random.IntN(8))
 	case f.DrawBool(0.04):
-		f.logger.Info("limiting the disk", "node", node.Name)
-		node.FS.SetCapacity(node.FS.UsedBytes() + f.Random.Int64N(20<<10))
+		f.logger.Info("fault: limiting the disk", "node", node.Name)
+		node.FS.SetCapacity(node.FS.UsedBytes() + f.Random.Int64N(simulation.DrawItem[int64](f.Scheduler, 20<<10, reserveBytes)))
+	case f.DrawBool(0.1) && r.faults.CanLoseData(node):
+		r.damagedNodes[node] = true
+		r.faults.LoseData(node, r.damageStore)
 	case f.DrawBool(0.04):
 		node.ArmPowerLoss(f.Random.IntN(200))
 	case f.DrawBool(0.04) && node.IsResponsive():
@@ -93,4 +96,12 @@ func (r *realm) injectFault() {
 	default:
 		r.faults.InjectAny()
 	}
+}
+
+func (r *realm) damageStore(node *simulation.Node) (err error) {
+	for range 1 + r.fleet.Random.IntN(6) {
+		damage := simulation.DrawItem(r.Scheduler, r.faults.FlipBit, r.faults.TruncateFile, r.faults.RemoveFile)(storeDirectory)
+		err = errors.Join(err, damage(node))
+	}
+	return err
 }

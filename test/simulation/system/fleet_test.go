@@ -64,6 +64,7 @@ type realm struct {
 	policy         plan.Policy
 	resources      storage.ResourceOptions
 	maxWindowBytes int
+	minFreeBytes   uint64
 
 	faults *simulation.Faults
 	// hasRollbacks is true if a disk may have gone back without a trace.
@@ -72,6 +73,8 @@ type realm struct {
 	servers map[*simulation.Node]*server
 	// rebuildingNodes have lost data and have not yet reported whole mirrors.
 	rebuildingNodes map[*simulation.Node]bool
+	// damagedNodes may have a damaged file in their store.
+	damagedNodes map[*simulation.Node]bool
 
 	history     *history
 	builds      *builds
@@ -94,12 +97,12 @@ func (f *fleet) addRealm(name string, nodeCount int) *realm {
 	everyRealm := []string{"*"}
 	r := &realm{
 		fleet: f, name: name, policy: plan.Policy{Realm: name, Relays: []plan.Relay{{Realms: everyRealm, Read: everyRealm, Append: everyRealm}}},
-		maxWindowBytes: simulation.DrawItem(f.Scheduler, 16<<10, 1<<20),
+		maxWindowBytes: simulation.DrawItem(f.Scheduler, 16<<10, 1<<20), minFreeBytes: simulation.DrawItem[uint64](f.Scheduler, 0, reserveBytes),
 		resources: storage.ResourceOptions{
 			ReadConcurrency: 1, BlockCacheBytes: simulation.DrawItem[int64](f.Scheduler, 1<<20, 0, 0), SegmentBytes: simulation.DrawItem[int64](f.Scheduler, 1, 40<<10),
 			Index: index.ResourceOptions{MemtableEvents: simulation.DrawItem(f.Scheduler, 16, 200), HeadCacheBytes: 64 << 10, PageCacheBytes: 64 << 10, MaxOpenFiles: 4},
 		},
-		servers: map[*simulation.Node]*server{}, rebuildingNodes: map[*simulation.Node]bool{},
+		servers: map[*simulation.Node]*server{}, rebuildingNodes: map[*simulation.Node]bool{}, damagedNodes: map[*simulation.Node]bool{},
 		watermarks: map[string]api.Position{}, mergedOrder: map[api.Cursor]mergedEvent{},
 	}
 	r.Realm = &simulation.Realm{Scheduler: f.Scheduler, Network: simulation.NewNetwork(f.Scheduler), NewMachine: r.bootServer, Config: consensus.Config{

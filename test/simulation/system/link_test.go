@@ -2,6 +2,7 @@ package system
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -134,7 +135,7 @@ func (s *shipper) routeAppend(request plan.ForwardRequest, done api.AppendCallba
 	if request.Owner() != s.realm.name {
 		routes, _ := s.view.ChooseRoutes(&s.realm.policy, &request)
 		s.tryRoutes(routes, request, done)
-	} else if err := machine.ValidateAppend(s.realm.name, request.Appends); err != nil {
+	} else if err := cmp.Or(machine.ValidateAppend(s.realm.name, request.Appends), s.reserve.CheckAdmission()); err != nil {
 		done(nil, err)
 	} else {
 		s.proposeCommand(machine.EncodeAppend(request.Appends), done)

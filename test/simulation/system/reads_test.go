@@ -159,7 +159,8 @@ func (s *server) replaysEverything(minEnds map[string]api.Position) bool {
 		}
 	}
 	check := readCheck{server: s, view: s.View(), isStale: true}
-	for page, err := (api.EventPage{}), error(nil); !page.End; {
+	for page := (api.EventPage{}); !page.End; {
+		var err error
 		if page, err = check.readMergedPage(page.Cursor, api.MaxPageEvents, ends); err != nil {
 			s.logger.Info("the final replay failed", "node", s.node.Name, "error", err)
 			return false

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -22,7 +23,7 @@ const (
 	storeDirectory      = "/data/store"
 	stallTimeout        = 10 * time.Second
 	maintenanceInterval = 500 * time.Millisecond
-	scrubStepBytes      = 16 << 10
+	reserveBytes        = 4 << 20
 )
 
 // server is one boot of a node. It is the node's consensus.StateMachine and replica.Store.
@@ -32,6 +33,7 @@ type server struct {
 	realm   *realm
 	node    *simulation.Node
 	shipper *shipper
+	reserve *machine.DiskReserve
 
 	uploads         []*upload
 	restartHandlers []func()
@@ -49,6 +51,8 @@ func (r *realm) bootServer(node *simulation.Node) (_ consensus.StateMachine, err
 		}
 		previous.restartHandlers = nil
 	}
+	// Damage to the store may first show in a later boot.
+	node.DataLost = node.DataLost || r.damagedNodes[node]
 	r.rebuildingNodes[node] = r.rebuildingNodes[node] || node.DataLost
 	s := &server{fleet: r.fleet, realm: r, node: node}
 	s.Machine, err = machine.Open(machine.Config{
@@ -59,7 +63,10 @@ func (r *realm) bootServer(node *simulation.Node) (_ consensus.StateMachine, err
 		return nil, err
 	}
 	r.servers[node], s.shipper = s, newShipper(s)
+	s.reserve = &machine.DiskReserve{Machine: s.Machine, Node: node.Name, MinFreeBytes: r.minFreeBytes, ReadStatus: node.Status}
+	s.reserve.CheckFreeSpace()
 	s.After(0, func() {
+		s.repeat(machine.DiskCheckInterval, s.monitorDisk)
 		s.repeat(maintenanceInterval, s.maintainLogs)
 		s.repeat(plan.LivenessInterval, s.shipper.requestStep)
 		s.repeat(planInterval, newPlanner(s).runRound)
@@ -174,6 +181,7 @@ func (s *server) holdsMark(name string, mark event.Mark) bool {
 
 func (s *server) handleChange(change machine.Change) {
 	s.realm.history.checkApplied(s.node.Name, change.Events)
+	s.reserve.CountWrittenBytes(change.Events)
 	if change.Origins {
 		s.realm.observeWatermarks(s.View())
 		s.shipper.requestStep()
@@ -183,28 +191,42 @@ func (s *server) handleChange(change machine.Change) {
 	}
 }
 
+func (s *server) monitorDisk() {
+	if s.reserve.CheckFreeSpace(); s.reserve.ShouldTransferLeadership() {
+		s.stepCore(func(c *core.Core) { c.TransferLeadership() })
+	}
+	if command := s.reserve.PlanDiskState(); command != nil {
+		s.proposeCommand(command, ignoreAnswer)
+	}
+}
+
 // maintainLogs takes one step of index maintenance, scrubbing and repair. As in production, a failed step is repeated later.
 func (s *server) maintainLogs() {
-	logs, _ := s.View().OpenLogs()
+	logs, err := s.View().OpenLogs()
+	isIntact := err == nil && s.node.Status().Confirmed
 	for _, log := range logs {
 		if log.Indexed != nil {
 			if worked, err := log.Indexed.Maintain(); worked && err == nil {
 				s.counts["index_steps"]++
 			}
 		}
+		if s.realm.damagedNodes[s.node] && isIntact || s.DrawBool(0.01) {
+			_, err := log.Events.Scrub(0, math.MaxInt)
+			isIntact = isIntact && err == nil && len(log.Events.Damaged()) == 0
+		}
+		if damaged := log.Events.Damaged(); len(damaged) > 0 && !s.repairFetch.isActive() {
+			s.repairRange(log, simulation.DrawItem(s.Scheduler, damaged...))
+		}
 	}
-	log := simulation.DrawItem(s.Scheduler, logs...)
-	if s.DrawBool(0.1) {
-		_, _ = log.Events.Scrub(api.Position(s.Random.Uint64N(uint64(log.Events.End())+1)), scrubStepBytes)
-	}
-	if damaged, peer := log.Events.Damaged(), s.drawPeer(); len(damaged) > 0 && peer != nil && !s.repairFetch.isActive() {
-		s.repairRange(peer, log, simulation.DrawItem(s.Scheduler, damaged...))
+	if isIntact {
+		delete(s.realm.damagedNodes, s.node)
 	}
 }
 
-func (s *server) repairRange(peer *server, log machine.Log, damaged eventlog.Range) {
+func (s *server) repairRange(log machine.Log, damaged eventlog.Range) {
 	receiver, err := transfer.NewRepairReceiver(log.PeerName, log.Events, damaged)
-	if err != nil {
+	peer := s.drawPeer()
+	if err != nil || peer == nil {
 		return
 	}
 	s.repairFetch = s.fetchFromPeer(peer, receiver, func(err error) {

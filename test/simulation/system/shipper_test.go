@@ -74,11 +74,11 @@ func (s *shipper) step() {
 	s.isStepDue = false
 	status := s.node.Status()
 	s.view = s.buildView(&status)
-	if s.view.Local.Whole && !s.node.DataLost {
+	if s.view.Local.Whole && !s.node.DataLost && !s.realm.damagedNodes[s.node] {
 		delete(s.realm.rebuildingNodes, s.node)
 	}
 	for _, m := range s.mirrors {
-		if changed := m.AssignSource(s.WallTime(), s.view, status.Confirmed); status.Confirmed && (changed || m.needsAttempt) {
+		if changed := m.AssignSource(s.WallTime(), s.view, status.Confirmed && !s.reserve.IsFull()); status.Confirmed && (changed || m.needsAttempt) {
 			m.startAttempt()
 		}
 	}
@@ -114,7 +114,7 @@ func (s *shipper) buildView(status *consensus.Status) *plan.View {
 			local.Mirrors, m.needsAttempt = append(local.Mirrors, report), m.needsAttempt || isOutdated
 		}
 	}
-	s.health.Update(s.WallTime(), plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: true, Origins: origins}, local, peers)
+	s.health.Update(s.WallTime(), plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !s.reserve.IsFull(), Origins: origins}, local, peers)
 	for _, carried := range s.links {
 		local.Links = append(local.Links, carried.BuildReport(s, &s.realm.policy, local.HasQuorum))
 	}

@@ -1,0 +1,156 @@
+package system
+
+import (
+	"errors"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/test/simulation"
+)
+
+// foundSite returns a site of nodeCount nodes with frequent checkpoints. It mirrors a headquarters of one node.
+func foundSite(t *testing.T, seed uint64, nodeCount int) (*fleet, *realm) {
+	f := newFleet(t, seed)
+	headquarters, site := f.addRealm("hq", 1), f.addRealm("site", nodeCount)
+	site.Config.CheckpointEntries, site.minFreeBytes = 8, reserveBytes
+	site.resources.SegmentBytes, site.resources.Index.MemtableEvents = 1, 8
+	for _, node := range site.Nodes {
+		node.Config.CheckpointEntries = site.Config.CheckpointEntries
+	}
+	f.uplinkNetwork.Latency = time.Millisecond
+	f.addUplink(site, headquarters)
+	f.foundRealms()
+	return f, site
+}
+
+// appendBlocks makes each realm seal blockCount blocks, and runs until a node of r has mirrored them.
+func (r *realm) appendBlocks(blockCount int) {
+	for range blockCount {
+		for _, dataBytes := range []int{0, 3000, 0, blockBytes, 0, 3000} {
+			for _, origin := range r.fleet.realms {
+				origin.requireAppend(dataBytes)
+			}
+		}
+	}
+	r.requireReplay(recoveryTimeout, r.fleet.mapEnds(r.findCommittedEnd), r.Nodes...)
+}
+
+// requireRecovery cuts the uplink and the power of r. Then survivors alone must
+// accept an append, and each must replay all that the realm has shown.
+func (r *realm) requireRecovery(survivors ...*simulation.Node) {
+	r.fleet.uplinks[0].cut()
+	simulation.CutPower(r.Nodes...)
+	simulation.StartNodes(survivors...)
+	r.requireAppend(0)
+	ends := r.fleet.mapEnds(r.findVisibleEnd)
+	for _, node := range survivors {
+		r.requireReplay(recoveryTimeout, ends, node)
+	}
+}
+
+func TestThreeNodesKeepEverythingAfterPowerLossOnAllFive(t *testing.T) {
+	simulation.RunSeeds(t, 30, func(t *testing.T, seed uint64) {
+		f, site := foundSite(t, seed, 5)
+		f.startInEachRealm(func(r *realm) func() { return f.Repeat(10*time.Millisecond, r.sendRequest) })
+		f.RunFor(time.Second + f.DrawDuration(time.Second))
+		isAcknowledged := false
+		site.retryAppend(site.newAppend(0), func(err error) { isAcknowledged = err == nil })
+		site.Require(recoveryTimeout, "availability: an append is acknowledged", func() bool { return isAcknowledged })
+		site.requireRecovery(simulation.DrawItems(f.Scheduler, 3, site.Nodes)...)
+		require.Positive(t, site.watermarks["hq"])
+	})
+}
+
+// failEachChange repeats a run, in which the first, then the second and each further
+// change of the victim's disk after prepare returns failure.
+func failEachChange(t *testing.T, nodeCount int, failure error, prepare func(site *realm, victim *simulation.Node)) {
+	t.Parallel()
+	failedChanges := map[string]int{}
+	for skipCount, hasFailed := 0, true; hasFailed; skipCount++ {
+		f, site := foundSite(t, *simulation.FirstSeed, nodeCount)
+		victim, changeCount := site.Nodes[nodeCount-1], 0
+		prepare(site, victim)
+		victim.FS.SetHook(func(operation vfs.Operation, path string) error {
+			if operation == vfs.OperationRead {
+				return nil
+			}
+			if changeCount++; changeCount == skipCount+1 {
+				failedChanges[string(operation)+filepath.Ext(path)]++
+			} else if changeCount <= skipCount || !errors.Is(failure, simulation.ErrPowerLoss) {
+				return nil
+			}
+			return failure
+		})
+		stop := f.Repeat(100*time.Millisecond, victim.Start)
+		site.appendBlocks(2)
+		site.requireReplay(recoveryTimeout, f.mapEnds(site.findVisibleEnd), victim)
+		stop()
+		hasFailed = changeCount > skipCount
+		site.requireRecovery(site.Nodes...)
+	}
+	for _, change := range []string{"write.wal", "sync.wal", "rename.wal", "remove.wal", "write.seg", "sync.seg", "write", "sync", "syncdir", "rename.run"} {
+		require.Contains(t, failedChanges, change)
+	}
+	t.Log(failedChanges)
+}
+
+var diskFailures = map[string]error{"power loss": simulation.ErrPowerLoss, "EIO": syscall.EIO}
+
+func TestSoleNodeSurvivesAFailureOfEachDiskOperation(t *testing.T) {
+	for name, failure := range diskFailures {
+		t.Run(name, func(t *testing.T) { failEachChange(t, 1, failure, func(*realm, *simulation.Node) {}) })
+	}
+}
+
+func TestSnapshotInstallSurvivesAFailureOfEachDiskOperation(t *testing.T) {
+	for name, failure := range diskFailures {
+		t.Run(name, func(t *testing.T) {
+			var counts map[string]int
+			failEachChange(t, 3, failure, func(site *realm, victim *simulation.Node) {
+				victim.CutPower()
+				site.appendBlocks(2)
+				counts = site.fleet.counts
+			})
+			require.Positive(t, counts["installed_snapshots"])
+		})
+	}
+}
+
+func TestFullDisksRefuseAppendsServeReadsAndNeedOnlyFreeSpace(t *testing.T) {
+	simulation.RunSeeds(t, 4, func(t *testing.T, seed uint64) {
+		f, site := foundSite(t, seed, 5)
+		site.appendBlocks(1)
+		for _, node := range simulation.DrawItems(f.Scheduler, 3+f.Random.IntN(3), site.Nodes) {
+			node.FS.SetCapacity(node.FS.UsedBytes() + reserveBytes + 20<<10)
+		}
+		stopLoad := f.Repeat(20*time.Millisecond, func() { site.sendAppend(site.newAppend(3000), clientTimeout, ignoreAnswer) })
+		f.RunFor(15 * time.Second)
+
+		clear(f.counts)
+		end := site.history.end()
+		for _, node := range site.Nodes {
+			for range 10 {
+				site.servers[node].startRead(site)
+			}
+		}
+		f.RunFor(time.Second)
+		require.Equal(t, end, site.history.end())
+		require.Positive(t, f.counts["append/disk_full"])
+		require.Equal(t, 10*len(site.Nodes), f.counts["read/stale=false/remote=false"]+f.counts["read/stale=true/remote=false"])
+
+		stopLoad()
+		for _, node := range site.Nodes {
+			node.FS.SetCapacity(0)
+		}
+		site.appendBlocks(1)
+		for _, node := range site.Nodes {
+			site.requireReplay(recoveryTimeout, f.mapEnds(site.findVisibleEnd), node)
+			require.Equal(t, 1, node.BootCount)
+		}
+	})
+}
