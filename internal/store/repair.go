@@ -37,6 +37,10 @@ func (s *Store) runRepairs(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+		// A transfer takes such a failure for one of its source, and would retry forever.
+		if err := s.machine.CheckWritable(); err != nil {
+			return err
+		}
 		logs, err := s.machine.View().OpenLogs()
 		damagedCount := 0
 		for _, log := range logs {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -136,4 +137,23 @@ func FuzzProbeMessages(f *testing.F) {
 			require.Equal(t, response, decoded)
 		}
 	})
+}
+
+func TestFailedSyncThatNobodyHandlesEndsTheNode(t *testing.T) {
+	t.Parallel()
+	node := startRealm(t, nil).nodes[0]
+	log, err := node.MirrorLog("site")
+	require.NoError(t, err)
+	require.NoError(t, machinetest.CopyLog(machinetest.NewRealm(t, "site", 5).OwnLog().EventLog(), log, 5))
+	node.disk.SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationSync && strings.Contains(path, machine.MirrorsDirectory) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	require.ErrorIs(t, log.Truncate(1), syscall.EIO)
+	waitUntil(t, "the store stops", func() bool { return node.lifetime.Err() != nil })
+	require.ErrorIs(t, node.shutDown(), syscall.EIO)
+	node.disk.SetHook(nil)
+	node.start()
 }

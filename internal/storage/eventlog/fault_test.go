@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -173,7 +174,8 @@ func TestOpenReadsOnlyTheTailAndOneSegment(t *testing.T) {
 	fs, _ := openSyncedLog(t, eventlogtest.GenerateSensorEvents(1, 10_000))
 	counts := countOperations(fs)
 	require.EqualValues(t, 10_000, eventlogtest.OpenLog(t, fs).End())
-	require.Equal(t, map[vfs.Operation]int{vfs.OperationRead: 2}, counts)
+	// The third read and the write are the rewrite of the tail file.
+	require.Equal(t, map[vfs.Operation]int{vfs.OperationRead: 3, vfs.OperationWrite: 1}, counts)
 }
 
 func TestStalledSyncBlocksNeitherAppendsNorReads(t *testing.T) {
@@ -216,4 +218,24 @@ func TestReadersAndSyncRunConcurrentlyWithTheWriter(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	require.Empty(t, log.Damaged())
+}
+
+func TestSyncAfterARestartCoversTheDataOfAFailedSync(t *testing.T) {
+	events := eventlogtest.GenerateSensorEvents(1, 1300)
+	for _, failedSuffix := range []string{".seg", "tail"} {
+		fs, log := openSyncedLog(t, events[:600])
+		require.NoError(t, log.Append(events[600:]))
+		fs.SetHook(func(operation vfs.Operation, path string) error {
+			if operation == vfs.OperationSync && strings.HasSuffix(path, failedSuffix) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, err := log.Sync()
+		require.ErrorIs(t, err, syscall.EIO)
+
+		restarted := fs.Clone()
+		durableEnd := syncLog(t, eventlogtest.OpenLog(t, restarted))
+		eventlogtest.RequireEvents(t, eventlogtest.OpenLog(t, restarted.Crash(nil)), events[:durableEnd])
+	}
 }

@@ -140,6 +140,9 @@ func (l *Log) recordFailure(err error) error {
 	return failure
 }
 
+// Failure returns the error that has made the log permanently unwritable, or nil.
+func (l *Log) Failure() error { return l.checkWritable() }
+
 func (l *Log) checkWritable() error {
 	if failure := l.failure.Load(); failure != nil {
 		return *failure

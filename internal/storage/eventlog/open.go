@@ -73,7 +73,27 @@ func (l *Log) recoverState() error {
 	if err := l.shortenFile(l.formatTailPath(), int64(tailBytes)); err != nil {
 		return err
 	}
+	if err := l.rewriteFile(l.formatTailPath(), 0, int64(tailBytes)); err != nil {
+		return err
+	}
 	return l.removeExcess(recovered)
+}
+
+// rewriteFile writes the bytes of path from start to end again, so that the next
+// fsync covers them. If the previous process ended at a failed fsync, Linux has
+// marked their pages clean although they never reached the disk.
+func (l *Log) rewriteFile(path string, start, end int64) error {
+	if start == end {
+		return nil
+	}
+	return l.useExistingFile(path, func(file vfs.File) error {
+		data := make([]byte, end-start)
+		_, err := file.ReadAt(data, start)
+		if err == nil {
+			_, err = file.WriteAt(data, start)
+		}
+		return err
+	})
 }
 
 func listSegmentStarts(names []string) []api.Position {
@@ -99,6 +119,9 @@ func (l *Log) recoverBlocks(recovered *state) error {
 		for _, block := range blocks {
 			if block.header.Previous == recovered.tail.previous {
 				recovered.tail = Block{previous: block.header.End, columns: AllColumns}
+				if err := l.rewriteFile(l.formatSegmentPath(starts[number]), block.offset, block.toExtent().endOffset()); err != nil {
+					return err
+				}
 			} else if block.header.End.Position > l.synced.sealedEnd {
 				break
 			}

@@ -78,7 +78,7 @@ func (f *openFile) initialize() error {
 	if err != nil {
 		return err
 	}
-	for zeroes := make([]byte, zeroChunkBytes); offset < f.size; offset += zeroChunkBytes {
+	for zeroes := make([]byte, min(zeroChunkBytes, f.size)); offset < f.size; offset += zeroChunkBytes {
 		if _, err := f.WriteAt(zeroes[:min(zeroChunkBytes, f.size-offset)], offset); err != nil {
 			return err
 		}

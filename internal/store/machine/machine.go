@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -104,6 +106,22 @@ func (m *Machine) Close() error {
 	err := errors.Join(m.own.Close(), m.merge.Close())
 	for _, local := range m.mirrors {
 		err = errors.Join(err, local.close())
+	}
+	return err
+}
+
+// CheckWritable returns an error if a log refuses all writes, as after a failed fsync. Only a restart ends that.
+func (m *Machine) CheckWritable() error {
+	m.mutex.Lock()
+	mirrors := slices.Collect(maps.Values(m.mirrors))
+	m.mutex.Unlock()
+	err := errors.Join(m.own.Failure(), m.merge.Failure())
+	for _, local := range mirrors {
+		local.mutex.Lock()
+		if local.log != nil {
+			err = errors.Join(err, local.log.Failure())
+		}
+		local.mutex.Unlock()
 	}
 	return err
 }
