@@ -13,6 +13,9 @@ type Network struct {
 	scheduler *Scheduler
 	// maxBytes has the size of the largest message that each faulty directed link passes.
 	maxBytes map[[2]string]int
+	// sentBytes counts the bytes of the virtual second that starts at sentSince.
+	sentBytes int
+	sentSince time.Duration
 }
 
 // NewNetwork returns a network without faults.
@@ -45,6 +48,7 @@ func (n *Network) Send(from, to string, byteCount int, deliver func()) {
 	if !n.CanDeliver(from, to, byteCount) || n.scheduler.DrawBool(n.LossProbability) {
 		return
 	}
+	n.countSentBytes(from, to, byteCount)
 	n.scheduler.After(n.DrawDelay(), deliver)
 	if n.scheduler.DrawBool(n.DuplicateProbability) {
 		n.scheduler.After(n.DrawDelay(), deliver)
@@ -65,4 +69,15 @@ func (n *Network) DrawConditions() {
 	n.LossProbability = DrawItem(n.scheduler, 0, 0.01)
 	n.DuplicateProbability = DrawItem(n.scheduler, 0, 0.02)
 	n.DelayProbability, n.MaxDelay = DrawItem(n.scheduler, 0, 0.02), 2*time.Second
+}
+
+// countSentBytes makes a message storm a violation before it exhausts the memory of the host.
+func (n *Network) countSentBytes(from, to string, byteCount int) {
+	const maxBytesPerSecond = 256 << 20
+	if second := n.scheduler.Now().Truncate(time.Second); second != n.sentSince {
+		n.sentSince, n.sentBytes = second, 0
+	}
+	if n.sentBytes += byteCount; n.sentBytes > maxBytesPerSecond {
+		n.scheduler.Failf("over %d bytes were sent in one second, the last %d from %s to %s", maxBytesPerSecond, byteCount, from, to)
+	}
 }

@@ -152,10 +152,21 @@ func (n *Node) CutPower() {
 func (n *Node) ArmPowerLoss(operationCount int) {
 	n.FS.SetHook(func(vfs.Operation, string) error {
 		if operationCount--; operationCount < 0 {
-			return ErrPowerLoss
+			return n.StartPowerLoss()
 		}
 		return nil
 	})
+}
+
+// StartPowerLoss is for a vfs.Hook, which returns its result. The power is cut even if the caller ignores that error.
+func (n *Node) StartPowerLoss() error {
+	failed := n.FS
+	n.realm.Scheduler.After(0, func() {
+		if n.FS == failed {
+			n.CutPower()
+		}
+	})
+	return ErrPowerLoss
 }
 
 // ArmIOError makes one call of operation return EIO, after skipCount further calls.

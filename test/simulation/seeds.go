@@ -50,5 +50,7 @@ func ReportViolation(t *testing.T, scheduler *Scheduler, seed uint64) {
 		if err := scheduler.Err(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
+		// The parent test keeps t, and t this function, which would keep the whole run in memory.
+		scheduler = nil
 	})
 }

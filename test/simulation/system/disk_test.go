@@ -81,10 +81,14 @@ func failEachChange(t *testing.T, nodeCount int, failure error, prepare func(sit
 			}
 			if changeCount++; changeCount == skipCount+1 {
 				failedChanges[string(operation)+filepath.Ext(path)]++
-			} else if changeCount <= skipCount || !errors.Is(failure, simulation.ErrPowerLoss) {
-				return nil
 			}
-			return failure
+			switch {
+			case changeCount > skipCount && errors.Is(failure, simulation.ErrPowerLoss):
+				return victim.StartPowerLoss()
+			case changeCount == skipCount+1:
+				return failure
+			}
+			return nil
 		})
 		stop := f.Repeat(100*time.Millisecond, victim.Start)
 		site.appendBlocks(2)
@@ -93,7 +97,8 @@ func failEachChange(t *testing.T, nodeCount int, failure error, prepare func(sit
 		hasFailed = changeCount > skipCount
 		site.requireRecovery(site.Nodes...)
 	}
-	for _, change := range []string{"write.wal", "sync.wal", "rename.wal", "remove.wal", "write.seg", "sync.seg", "write", "sync", "syncdir", "rename.run"} {
+	// An open WAL file has the name under which it was created.
+	for _, change := range []string{"write.free", "sync.free", "rename.wal", "remove.wal", "write.seg", "sync.seg", "write", "sync", "syncdir", "rename.run"} {
 		require.Contains(t, failedChanges, change)
 	}
 	t.Log(failedChanges)

@@ -5,7 +5,7 @@ import (
 	"hash"
 	"hash/fnv"
 	"log/slog"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -29,9 +29,10 @@ const (
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	// A run has a small live heap, so the default would spend much of its time in the collector.
-	debug.SetGCPercent(400)
+	// The live heap of a run is small, so without this untouched allocation the collector would run all the time.
+	ballast := make([]byte, 128<<20)
 	m.Run()
+	runtime.KeepAlive(ballast)
 }
 
 // fleet is one run: realms, the network between them, and their clients.

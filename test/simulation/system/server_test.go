@@ -202,6 +202,9 @@ func (s *server) monitorDisk() {
 
 // maintainLogs takes one step of index maintenance, scrubbing and repair. As in production, a failed step is repeated later.
 func (s *server) maintainLogs() {
+	if !s.node.CheckError(s.CheckWritable()) {
+		return
+	}
 	logs, err := s.View().OpenLogs()
 	isIntact := err == nil && s.node.Status().Confirmed
 	for _, log := range logs {
