@@ -36,6 +36,8 @@ type Node struct {
 	BootCount int
 
 	realm *Realm
+	// isJoining is DataLost for the empty disk of a node that is no founder.
+	isJoining bool
 	// process is nil while the node is down.
 	process *process
 }

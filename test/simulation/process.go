@@ -102,9 +102,8 @@ func (p *process) writeRecord(record *wire.Record) {
 	if !p.node.CheckError(err) {
 		return
 	}
-	if p.node.DataLost {
-		status := p.core.Status()
-		p.node.DataLost = !status.Confirmed || record.Version.Epoch != status.BootEpoch
+	if status := p.core.Status(); status.Confirmed && record.Version.Epoch == status.BootEpoch {
+		p.node.DataLost, p.node.isJoining = false, false
 	}
 	p.after(p.scheduler.DrawDuration(p.node.SyncLatency/2), func() { p.step(p.core.FinishWrite) })
 	if p.disk.NeedsMaintenance() {

@@ -43,13 +43,14 @@ func (r *Realm) AddNodes(count int) []*Node {
 		name := fmt.Sprintf("%s-%d", r.Config.Realm, index+1)
 		members = append(members, api.Member{Name: name, PeerAddress: name + ":1"})
 	}
+	isJoining := len(r.Nodes) > 0
 	for _, member := range members[len(r.Nodes):] {
 		config := r.Config
 		config.Directory, config.Node, config.Members, config.Logger = RaftDirectory, member.Name, members, slog.New(slog.DiscardHandler)
 		if r.Config.Logger != nil {
 			config.Logger = r.Config.Logger.With("node", member.Name)
 		}
-		r.Nodes = append(r.Nodes, &Node{Name: member.Name, Config: config, FS: vfs.NewMemory(), SyncLatency: DefaultSyncLatency, realm: r})
+		r.Nodes = append(r.Nodes, &Node{Name: member.Name, Config: config, FS: vfs.NewMemory(), SyncLatency: DefaultSyncLatency, realm: r, isJoining: isJoining})
 	}
 	return slices.Clone(r.Nodes[len(r.Nodes)-count:])
 }
@@ -139,11 +140,10 @@ func (r *Realm) sendMessage(from *Node, envelope core.Envelope) {
 	}
 }
 
-// checkStatus verifies that no term has two leaders, and that no intact founder is taken for damaged.
+// checkStatus verifies that no term has two leaders, and that no intact node is taken for damaged.
 func (r *Realm) checkStatus(node *Node) {
 	status := node.Status()
-	isFounder := len(node.Config.Members) == len(r.Nodes[0].Config.Members)
-	if status.Damaged && !node.DataLost && isFounder {
+	if status.Damaged && !node.DataLost && !node.isJoining {
 		r.Scheduler.Failf("node %s is known damaged although it lost no data", node.Name)
 	}
 	if status.Leader == "" {

@@ -246,6 +246,8 @@ func TestNodeOfAnotherRealmIDIsNeverMixedIn(t *testing.T) {
 	r.realm.Network.Heal()
 	r.RunFor(3 * gracePeriod)
 	r.waitUntilServing(a, b, c, d)
+	r.commit(d)
+	require.Equal(t, earlier.history[0].realmID, e.Status().RealmID)
 	require.False(t, e.Status().Confirmed)
 	require.Contains(t, e.Status().Detail, "another realm ID")
 }

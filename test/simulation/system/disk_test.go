@@ -67,15 +67,14 @@ func TestThreeNodesKeepEverythingAfterPowerLossOnAllFive(t *testing.T) {
 }
 
 // failEachChange repeats a run, in which the first, then the second and each further
-// change of the victim's disk after prepare returns failure.
-func failEachChange(t *testing.T, nodeCount int, failure error, prepare func(site *realm, victim *simulation.Node)) {
+// change of the victim's disk returns failure. The changes count from the call of armFailure.
+func failEachChange(t *testing.T, nodeCount int, failure error, run func(site *realm, victim *simulation.Node, armFailure func())) map[string]int {
 	t.Parallel()
 	failedChanges := map[string]int{}
 	for skipCount, hasFailed := 0, true; hasFailed; skipCount++ {
 		f, site := foundSite(t, *simulation.FirstSeed, nodeCount)
 		victim, changeCount := site.Nodes[nodeCount-1], 0
-		prepare(site, victim)
-		victim.FS.SetHook(func(operation vfs.Operation, path string) error {
+		hook := func(operation vfs.Operation, path string) error {
 			if operation == vfs.OperationRead {
 				return nil
 			}
@@ -89,26 +88,33 @@ func failEachChange(t *testing.T, nodeCount int, failure error, prepare func(sit
 				return failure
 			}
 			return nil
+		}
+		run(site, victim, func() {
+			victim.FS.SetHook(hook)
+			f.Repeat(100*time.Millisecond, victim.Start)
 		})
-		stop := f.Repeat(100*time.Millisecond, victim.Start)
-		site.appendBlocks(2)
 		site.requireReplay(recoveryTimeout, f.mapEnds(site.findVisibleEnd), victim)
-		stop()
 		hasFailed = changeCount > skipCount
 		site.requireRecovery(site.Nodes...)
 	}
 	// An open WAL file has the name under which it was created.
-	for _, change := range []string{"write.free", "sync.free", "rename.wal", "remove.wal", "write.seg", "sync.seg", "write", "sync", "syncdir", "rename.run"} {
+	for _, change := range []string{"write.free", "sync.free", "write.seg", "sync.seg", "write", "sync", "syncdir"} {
 		require.Contains(t, failedChanges, change)
 	}
-	t.Log(failedChanges)
+	return failedChanges
 }
 
 var diskFailures = map[string]error{"power loss": simulation.ErrPowerLoss, "EIO": syscall.EIO}
 
 func TestSoleNodeSurvivesAFailureOfEachDiskOperation(t *testing.T) {
 	for name, failure := range diskFailures {
-		t.Run(name, func(t *testing.T) { failEachChange(t, 1, failure, func(*realm, *simulation.Node) {}) })
+		t.Run(name, func(t *testing.T) {
+			failedChanges := failEachChange(t, 1, failure, func(site *realm, _ *simulation.Node, armFailure func()) {
+				armFailure()
+				site.appendBlocks(2)
+			})
+			require.Subset(t, failedChanges, []string{"rename.wal", "remove.wal", "rename.run"})
+		})
 	}
 }
 
@@ -116,9 +122,10 @@ func TestSnapshotInstallSurvivesAFailureOfEachDiskOperation(t *testing.T) {
 	for name, failure := range diskFailures {
 		t.Run(name, func(t *testing.T) {
 			var counts map[string]int
-			failEachChange(t, 3, failure, func(site *realm, victim *simulation.Node) {
+			failEachChange(t, 3, failure, func(site *realm, victim *simulation.Node, armFailure func()) {
 				victim.CutPower()
 				site.appendBlocks(2)
+				armFailure()
 				counts = site.fleet.counts
 			})
 			require.Positive(t, counts["installed_snapshots"])
@@ -158,4 +165,16 @@ func TestFullDisksRefuseAppendsServeReadsAndNeedOnlyFreeSpace(t *testing.T) {
 			require.Equal(t, 1, node.BootCount)
 		}
 	})
+}
+
+func TestLoneSurvivorOfAnIdleRealmShowsEveryAcknowledgedEvent(t *testing.T) {
+	f, site := foundSite(t, *simulation.FirstSeed, 3)
+	f.uplinks[0].cut()
+	site.requireAppend(0)
+	f.RunFor(4 * time.Second)
+	for _, survivor := range site.Nodes {
+		simulation.CutPower(site.Nodes...)
+		survivor.Start()
+		site.requireReplay(time.Second, f.mapEnds(site.findVisibleEnd), survivor)
+	}
 }
