@@ -51,7 +51,9 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	if options.Resources == nil {
 		options.Resources = NewResources(ResourceOptions{})
 	}
-	events, err := eventlog.Open(fs, directory, eventlog.Options{Cache: options.Resources.blocks, SegmentBytes: options.Resources.segmentBytes})
+	events, err := eventlog.Open(fs, directory, eventlog.Options{
+		Cache: options.Resources.blocks, SegmentBytes: options.Resources.segmentBytes, EncodeInBackground: options.Resources.encodeInBackground,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -19,24 +19,28 @@ type ResourceOptions struct {
 	// 1, as a simulation needs, none is started. The default is half of the
 	// cores, from 2 to 8.
 	ReadConcurrency int
-	Index           index.ResourceOptions
+	// EncodeInBackground is as in eventlog.Options.
+	EncodeInBackground bool
+	Index              index.ResourceOptions
 }
 
 // Resources is what all logs of a node share.
 type Resources struct {
-	blocks          *eventlog.Cache
-	indexes         *index.Resources
-	readConcurrency int
-	segmentBytes    int64
+	blocks             *eventlog.Cache
+	indexes            *index.Resources
+	readConcurrency    int
+	segmentBytes       int64
+	encodeInBackground bool
 }
 
 // NewResources returns Resources that allocate memory only as it is needed.
 func NewResources(options ResourceOptions) *Resources {
 	return &Resources{
-		blocks:          eventlog.NewCache(cmp.Or(options.BlockCacheBytes, 32<<20)),
-		indexes:         index.NewResources(options.Index),
-		segmentBytes:    options.SegmentBytes,
-		readConcurrency: cmp.Or(options.ReadConcurrency, min(8, max(2, runtime.GOMAXPROCS(0)/2))),
+		blocks:             eventlog.NewCache(cmp.Or(options.BlockCacheBytes, 32<<20)),
+		indexes:            index.NewResources(options.Index),
+		segmentBytes:       options.SegmentBytes,
+		encodeInBackground: options.EncodeInBackground,
+		readConcurrency:    cmp.Or(options.ReadConcurrency, min(8, max(2, runtime.GOMAXPROCS(0)/2))),
 	}
 }
 

@@ -79,6 +79,7 @@ func Open(config Config) (*Store, error) {
 	config.MinFreeBytes = cmp.Or(config.MinFreeBytes, 256<<20)
 	config.ReadTimeout = cmp.Or(config.ReadTimeout, 5*time.Second)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, time.Minute)
+	config.Resources.EncodeInBackground = true
 	if err := config.FS.MkdirAll(config.Directory); err != nil {
 		return nil, err
 	}

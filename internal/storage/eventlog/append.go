@@ -6,6 +6,7 @@ import (
 	"hash"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/vfs"
 )
 
@@ -25,12 +26,22 @@ type transaction struct {
 
 var transactions pool[transaction]
 
+func (t *transaction) release() {
+	*t = transaction{encoded: t.encoded[:0], extents: t.extents[:0]}
+	transactions.put(t)
+}
+
 // Append copies events to the end of the log, atomically for readers and
 // without an fsync. Positions must continue from End. After an error, such as
 // a full disk, the log is unchanged and the call can be repeated.
 func (l *Log) Append(events []api.Event) error {
 	if len(events) == 0 {
 		return nil
+	}
+	if len(l.state.Load().pending) >= maxPendingBlocks {
+		if err := l.storePending(); err != nil {
+			return err
+		}
 	}
 	return l.runTransaction(func(t *transaction) error {
 		var view row
@@ -43,7 +54,9 @@ func (l *Log) Append(events []api.Event) error {
 			}
 			t.appendRow(&view)
 		}
-		t.updateEnd()
+		if t.updateEnd(); !l.encodesInBackground {
+			t.encodePending()
+		}
 		return nil
 	})
 }
@@ -75,10 +88,7 @@ func (l *Log) runTransaction(build func(*transaction) error) error {
 		return err
 	}
 	t := transactions.get()
-	defer func() {
-		*t = transaction{encoded: t.encoded[:0], extents: t.extents[:0]}
-		transactions.put(t)
-	}()
+	defer t.release()
 	t.next, t.hasher, l.hasher = *l.state.Load(), l.hasher, nil
 	t.hashedBytes = len(t.next.tail.rows)
 	if err := build(t); err != nil {
@@ -87,11 +97,10 @@ func (l *Log) runTransaction(build func(*transaction) error) error {
 	if err := l.writeBlocks(t); err != nil {
 		return err
 	}
-	if t.lastSealed != nil {
-		l.cache.putBlock(t.next.generation, t.lastSealed)
-	}
 	l.hasher = t.hasher
-	l.publishState(new(t.next))
+	if l.publishState(new(t.next)); len(t.next.pending) > 0 {
+		l.startEncoder()
+	}
 	return nil
 }
 
@@ -111,19 +120,22 @@ func (t *transaction) appendRow(view *row) {
 		return
 	}
 	t.updateEnd()
-	sealed, start := *tail, len(t.encoded)
-	header := Header{Previous: tail.previous, End: t.next.end, IsSealed: true}
-	t.encoded, t.lastSealed = encodeBlock(t.encoded, &sealed, header), &sealed
-	t.finishBlock(header, start)
+	sealed := *tail
+	t.next.pending = append(t.next.pending, &sealed)
+	t.startTail(t.next.end)
 	// The next block is probably of similar size.
 	tail.rows = make([]byte, 0, min(len(sealed.rows), blockRowBytes)*33/32)
 	tail.rowEnds = make([]uint32, 0, sealed.Len())
 }
 
-// finishBlock records the block at t.encoded[start:] and starts an empty tail.
-func (t *transaction) finishBlock(header Header, start int) {
-	t.extents = append(t.extents, extent{header.Range(), int64(start), int64(len(t.encoded) - start)})
-	t.next.tail, t.next.end, t.hasher = Block{previous: header.End, columns: AllColumns}, header.End, nil
+// addEncoded replaces t.encoded with extended, which adds the block of header to it.
+func (t *transaction) addEncoded(extended []byte, header Header) {
+	t.extents = append(t.extents, extent{header.Range(), int64(len(t.encoded)), int64(len(extended) - len(t.encoded))})
+	t.encoded = extended
+}
+
+func (t *transaction) startTail(previous event.Mark) {
+	t.next.tail, t.next.end, t.hasher = Block{previous: previous, columns: AllColumns}, previous, nil
 }
 
 func (t *transaction) appendSealed(raw []byte, header Header, verifyChain bool) error {
@@ -138,8 +150,9 @@ func (t *transaction) appendSealed(raw []byte, header Header, verifyChain bool) 
 			return err
 		}
 	}
-	t.encoded = append(t.encoded, raw...)
-	t.finishBlock(header, 0)
+	t.encodePending()
+	t.addEncoded(append(t.encoded, raw...), header)
+	t.startTail(header.End)
 	return nil
 }
 
@@ -158,6 +171,7 @@ func (t *transaction) appendFragment(header Header) error {
 		t.appendRow(&view)
 	}
 	t.updateEnd()
+	t.encodePending()
 	return checkChain(header.End, t.next.end)
 }
 
@@ -186,10 +200,16 @@ func (l *Log) writeBlocks(t *transaction) error {
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
 	next.activeBytes += int64(len(t.encoded))
-	if startsSegment && err == nil {
+	if t.lastSealed != nil {
+		l.cache.putBlock(next.generation, t.lastSealed)
+	}
+	if startsSegment {
 		l.saveIndex(fullSegment, fullIndex)
 		l.cache.putIndex(next.generation, fullSegment.First, fullIndex)
 	}
-	return err
+	return nil
 }

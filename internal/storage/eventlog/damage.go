@@ -143,7 +143,7 @@ func (l *Log) verifyBlock(position api.Position, previous event.Mark) (end event
 	defer l.layoutMutex.RUnlock()
 	current := l.state.Load()
 	if position > current.sealedEnd() {
-		return current.tail.previous, nil
+		return current.sealedMark(), nil
 	}
 	extents, err := l.locateBlocks(current, position)
 	if err != nil {

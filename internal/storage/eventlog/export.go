@@ -43,6 +43,8 @@ func (l *Log) exportFragment(current *state, buffer []byte, positions Range) ([]
 	}
 	block = block.slicePrefix(min(block.Last(), positions.Last))
 	header := Header{Previous: block.slicePrefix(positions.First - 1).computeMark(), End: current.end}
+	// A whole pending block is exported as it will be stored.
+	header.IsSealed = positions.First == block.First() && block.isFullAt(block.Len())
 	if block.Last() != current.end.Position {
 		header.End = block.computeMark()
 	}

@@ -31,7 +31,9 @@ var (
 // blocks, though perhaps compressed differently. The chain hash at a position
 // is the SHA-256 of the hash before its block and the block's rows up to it.
 //
-// A block is written to the last, active segment when it is sealed. The tail
+// A full block is pending, and read from memory, until it has been encoded and
+// written to the last, active segment. Only then does it count as sealed. That
+// happens within the append, or with Options.EncodeInBackground soon after. The tail
 // is in memory until Sync, which syncs the segments and only then writes the
 // tail file: the mark of the last sealed block, and the tail's rows. That mark
 // tells Open what an unreadable block means. At or below it, the block was
@@ -41,22 +43,27 @@ var (
 // Append, AppendBlock and Truncate are for one writer at a time. All other
 // methods run concurrently with it. No file stays open between calls.
 type Log struct {
-	fs           vfs.FS
-	directory    string
-	cache        *Cache
-	segmentBytes int64
+	fs                  vfs.FS
+	directory           string
+	cache               *Cache
+	segmentBytes        int64
+	encodesInBackground bool
 
 	state            atomic.Pointer[state]
 	failure          atomic.Pointer[error]
 	isDirectoryDirty atomic.Bool
-	changed          notify.Broadcaster
-	damage           rangeSet
+	// isEncoderQueued is true while a goroutine waits for encodeMutex.
+	isEncoderQueued atomic.Bool
+	changed         notify.Broadcaster
+	damage          rangeSet
 
 	// The mutexes are in lock order.
 
 	// syncMutex serializes fsyncs and guards synced.
 	syncMutex sync.Mutex
 	synced    syncState
+	// encodeMutex serializes storePending.
+	encodeMutex sync.Mutex
 	// writeMutex guards hasher, segment writes and the replacement of state.
 	writeMutex sync.Mutex
 	// hasher has consumed the rows of the tail, or is nil.
@@ -73,13 +80,15 @@ type state struct {
 	segmentStarts []api.Position
 	activeIndex   segmentIndex
 	activeBytes   int64
-	tail          Block
-	end           event.Mark
+	// pending has the full blocks between the segments and tail.
+	pending []*Block
+	tail    Block
+	end     event.Mark
 }
 
 func (s *state) activeStart() api.Position { return s.segmentStarts[len(s.segmentStarts)-1] }
 
-func (s *state) sealedEnd() api.Position { return s.tail.previous.Position }
+func (s *state) sealedEnd() api.Position { return s.sealedMark().Position }
 
 // countSegments returns the count of segments that start at or before position.
 func (s *state) countSegments(position api.Position) int {

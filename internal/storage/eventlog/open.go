@@ -24,6 +24,10 @@ type Options struct {
 	Cache *Cache
 	// SegmentBytes is the size after which a new segment starts. Default: 16 MiB.
 	SegmentBytes int64
+	// EncodeInBackground lets Append leave full blocks to a goroutine, which more
+	// than halves its duration. A node sets it; a simulation must not, because it
+	// has no goroutines. See journal/append-throughput.md.
+	EncodeInBackground bool
 }
 
 // Open opens or creates the log in directory. It reads only the last synced
@@ -32,6 +36,7 @@ type Options struct {
 // shortens the log, which the caller detects by comparing End with its own record.
 func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
 	l := &Log{fs: filesystem, directory: directory, cache: options.Cache, segmentBytes: max(1, cmp.Or(options.SegmentBytes, defaultSegmentBytes))}
+	l.encodesInBackground = options.EncodeInBackground
 	if l.cache == nil {
 		l.cache = NewCache(defaultCacheBytes)
 	}

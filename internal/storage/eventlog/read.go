@@ -38,7 +38,7 @@ func (l *Log) findBlock(current *state, position api.Position) (*Block, extent, 
 		return nil, extent{}, err
 	}
 	if position > current.sealedEnd() {
-		return &current.tail, extent{}, nil
+		return current.findMemoryBlock(position), extent{}, nil
 	}
 	extents, err := l.locateBlocks(current, position)
 	if err != nil {
@@ -208,7 +208,7 @@ func (l *Log) readTailAt(current *state, position api.Position) (*Block, error) 
 		return nil, err
 	}
 	if position >= current.sealedEnd() {
-		return current.tail.slicePrefix(position), nil
+		return current.findMemoryBlock(position + 1).slicePrefix(position), nil
 	}
 	extents, err := l.locateBlocks(current, position)
 	if err == nil && extents[0].Last == position {

@@ -81,9 +81,9 @@ func (l *Log) syncCurrentState() error {
 	if err := l.checkWritable(); err != nil {
 		return err
 	}
-	current := l.state.Load()
-	if current.end.Position == l.synced.end && !l.synced.isUncertain {
-		return nil
+	current, err := l.storeCurrentState()
+	if err != nil || current.end.Position == l.synced.end && !l.synced.isUncertain {
+		return err
 	}
 	for position := l.synced.sealedEnd + 1; position <= current.sealedEnd(); {
 		segment := current.findSegment(position)

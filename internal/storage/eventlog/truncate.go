@@ -18,11 +18,12 @@ import (
 func (l *Log) Truncate(after api.Position) error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
+	// This leaves no pending block, because the caller is the only writer.
 	if err := l.syncCurrentState(); err != nil || after >= l.End() {
 		return err
 	}
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
 	next, err := l.buildTruncatedState(after)
 	if err != nil {
 		return err

@@ -20,7 +20,7 @@ import (
 
 // openOnDisk returns a node with the default resources and background index maintenance.
 func openOnDisk(b *testing.B) *machinetest.Node {
-	resources := storage.NewResources(storage.ResourceOptions{})
+	resources := storage.NewResources(storage.ResourceOptions{EncodeInBackground: true})
 	node := machinetest.Open(b, machine.Config{FS: &vfs.OS{}, Directory: b.TempDir(), Realm: ownRealm, Resources: resources})
 	ctx, cancel := context.WithCancel(b.Context())
 	var maintenance sync.WaitGroup

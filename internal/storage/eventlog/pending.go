@@ -1,0 +1,90 @@
+package eventlog
+
+import (
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+)
+
+// maxPendingBlocks is the count of pending blocks from which Append stores them itself.
+const maxPendingBlocks = 16
+
+// findMemoryBlock returns the pending block or the tail that holds position,
+// which must be above sealedEnd. Beyond the end of the log it returns the tail.
+func (s *state) findMemoryBlock(position api.Position) *Block {
+	for _, block := range s.pending {
+		if position <= block.Last() {
+			return block
+		}
+	}
+	return &s.tail
+}
+
+// sealedMark returns the mark of the last event that is in a segment.
+func (s *state) sealedMark() event.Mark { return s.findMemoryBlock(0).previous }
+
+// encodePending moves the pending blocks of t.next to t.encoded.
+func (t *transaction) encodePending() {
+	for _, block := range t.next.pending {
+		header := Header{Previous: block.previous, End: t.next.findMemoryBlock(block.Last() + 1).previous, IsSealed: true}
+		t.addEncoded(encodeBlock(t.encoded, block, header), header)
+		t.lastSealed = block
+	}
+	t.next.pending = nil
+}
+
+// startEncoder makes sure that a goroutine will store the blocks that are pending
+// now. If it fails they stay pending, and a later Append or Sync reports the error.
+func (l *Log) startEncoder() {
+	if l.isEncoderQueued.CompareAndSwap(false, true) {
+		go func() { _ = l.storePending() }()
+	}
+}
+
+// storePending writes the blocks that are pending now. It encodes them without blocking the writer.
+func (l *Log) storePending() error {
+	l.encodeMutex.Lock()
+	defer l.encodeMutex.Unlock()
+	l.isEncoderQueued.Store(false)
+	before := l.state.Load()
+	if len(before.pending) == 0 {
+		return nil
+	}
+	t := transactions.get()
+	defer t.release()
+	t.next = *before
+	t.encodePending()
+
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	t.next = *l.state.Load()
+	// AppendBlock may have stored the same blocks meanwhile.
+	if err := l.checkWritable(); err != nil || !slices.Contains(t.next.pending, before.pending[0]) {
+		return err
+	}
+	t.next.pending = slices.Clone(t.next.pending[len(before.pending):])
+	if err := l.writeBlocks(t); err != nil {
+		return err
+	}
+	l.state.Store(new(t.next))
+	return nil
+}
+
+// storeCurrentState returns a state without pending blocks that has all events appended before the call.
+func (l *Log) storeCurrentState() (*state, error) {
+	for end := l.End(); ; {
+		current := l.state.Load()
+		if len(current.pending) == 0 {
+			return current, nil
+		}
+		if mark := current.sealedMark(); mark.Position >= end {
+			stored := *current
+			stored.pending, stored.tail, stored.end = nil, Block{previous: mark, columns: AllColumns}, mark
+			return &stored, nil
+		}
+		if err := l.storePending(); err != nil {
+			return nil, err
+		}
+	}
+}
