@@ -51,8 +51,8 @@ type headCache struct {
 	touchedBytes int
 }
 
-func (c *headCache) selectBucket(stream string) []byte {
-	bucketIndex, _ := bits.Mul64(hashName(stream), uint64(len(c.buckets.items)/headBucketBytes))
+func (c *headCache) selectBucket(hash uint64) []byte {
+	bucketIndex, _ := bits.Mul64(hash, uint64(len(c.buckets.items)/headBucketBytes))
 	return c.buckets.items[bucketIndex*headBucketBytes:][:headBucketBytes]
 }
 
@@ -68,11 +68,18 @@ func findHeadRecord(bucket []byte, stream string) (offset int, found bool) {
 }
 
 func (c *headCache) get(stream string) (Head, bool) {
+	hash := hashName(stream)
+	c.prefetch(hash)
+	return c.getHashed(stream, hash)
+}
+
+func (c *headCache) put(stream string, head Head) { c.putHashed(stream, hashName(stream), head) }
+
+func (c *headCache) getHashed(stream string, hash uint64) (Head, bool) {
 	if c.usedBytes == 0 {
 		return absentHead, false
 	}
-	bucket := c.selectBucket(stream)
-	prefetchBucket(bucket)
+	bucket := c.selectBucket(hash)
 	offset, found := findHeadRecord(bucket, stream)
 	if !found {
 		return absentHead, false
@@ -80,14 +87,14 @@ func (c *headCache) get(stream string) (Head, bool) {
 	return packedHead(binary.LittleEndian.Uint64(bucket[offset:])).unpack(), true
 }
 
-func (c *headCache) put(stream string, head Head) {
+func (c *headCache) putHashed(stream string, hash uint64, head Head) {
 	if c.maxBytes < headBucketBytes || stream == "" || len(stream) > api.MaxStreamBytes {
 		return
 	}
 	if size := len(c.buckets.items); 2*c.usedBytes >= size && size < c.maxBytes {
 		c.advanceGrowth()
 	}
-	bucket := c.selectBucket(stream)
+	bucket := c.selectBucket(hash)
 	offset, found := findHeadRecord(bucket, stream)
 	if !found {
 		offset = c.insertRecord(bucket, offset, stream)

@@ -133,8 +133,13 @@ func (x *Index) appendBatch(entries []Entry) int {
 	entries = entries[:min(len(entries), maxBatchEntries, x.resources.options.MemtableEvents-active.countEvents())]
 	active.add(entries, x.indexIDs)
 	if x.indexIDs {
+		var hashes [maxBatchEntries]uint64
 		for entryIndex := range entries {
-			x.heads.put(entries[entryIndex].Stream, entries[entryIndex].Head)
+			hashes[entryIndex] = hashName(entries[entryIndex].Stream)
+			x.heads.prefetch(hashes[entryIndex])
+		}
+		for entryIndex := range entries {
+			x.heads.putHashed(entries[entryIndex].Stream, hashes[entryIndex], entries[entryIndex].Head)
 		}
 	}
 	x.revision++

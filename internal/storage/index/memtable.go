@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/memory"
 )
 
 // skipInterval bounds the links that are followed to reach any event of a stream.
@@ -62,7 +63,9 @@ func (m *memtable) add(entries []Entry, indexIDs bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if indexIDs {
-		// A loop of its own lets the cache misses of consecutive entries overlap.
+		for entryIndex := range entries {
+			memory.Prefetch(&m.ids.slots[m.ids.selectSlot(entries[entryIndex].IDHash)])
+		}
 		for entryIndex := range entries {
 			m.ids.insert(entries[entryIndex].IDHash&^idOffsetMask | uint64(m.countEvents()+entryIndex+1))
 		}

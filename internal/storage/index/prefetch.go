@@ -1,51 +1,26 @@
 package index
 
+import "github.com/kolvana/realmlog/internal/memory"
+
 // The tables and filters of a large index do not fit in the CPU caches. A cache
-// miss costs about 200 ns alone, and about 30 ns in a short loop of independent
-// loads. Go has no prefetch instruction, so the hot paths first run such a loop
-// over the memory that they are about to use. See journal/event-id-index.md.
+// miss costs about 200 ns alone, and a fraction of that when it overlaps others.
+// So the hot paths first prefetch for many items. See journal/event-id-index.md.
 
 // prefetchCount is the count of items that are prefetched together.
 const prefetchCount = 64
 
-// keepLoads takes the sum of prefetched values, so that the compiler keeps the loads.
-//
-//go:noinline
-func keepLoads(uint64) {}
-
-// prefetchID requires Index.mutex.
-func prefetchID(spans []span, hash uint64) {
-	var words [prefetchCount / 2]*uint64
-	count := 0
-	for _, candidate := range spans[:min(len(spans), len(words))] {
-		switch candidate := candidate.(type) {
-		case *run:
-			words[count] = &candidate.idFilter.items[candidate.idFilter.selectOffset(hash)]
-		case *memtable:
-			words[count] = &candidate.ids.slots[candidate.ids.selectSlot(hash)]
-		default:
-			continue
-		}
-		count++
-	}
-	var sum uint64
-	for _, word := range words[:count] {
-		sum += *word
-	}
-	keepLoads(sum)
-}
-
 func (f *filter) prefetchBlocks(hashes []uint64) {
-	var sum uint64
 	for _, hash := range hashes {
-		sum += f.items[f.selectOffset(hash)]
+		memory.Prefetch(f.selectBlock(hash))
 	}
-	keepLoads(sum)
 }
 
-// prefetchBucket loads the cache lines that a bucket of a headCache usually fills.
-func prefetchBucket(bucket []byte) {
-	keepLoads(uint64(bucket[320] + bucket[256] + bucket[192] + bucket[128] + bucket[64] + bucket[0]))
+// prefetch covers the cache lines that a bucket usually fills.
+func (c *headCache) prefetch(hash uint64) {
+	if c.usedBytes > 0 {
+		meanBucketBytes := c.usedBytes * headBucketBytes / len(c.buckets.items)
+		memory.PrefetchBytes(c.selectBucket(hash), meanBucketBytes+headBucketBytes/4)
+	}
 }
 
 // prefetchHashes prefetches for at most prefetchCount streams, by the hashes of their names.
@@ -61,18 +36,17 @@ func (m *memtable) prefetchHashes(hashes []uint64) {
 	m.prefetchStreams(ids[:len(hashes)])
 }
 
-// prefetchStreams loads the states and names of at most prefetchCount streams.
+// prefetchStreams prefetches the states and names of at most prefetchCount streams.
 func (m *memtable) prefetchStreams(ids []nameID) {
 	var nameEnds [prefetchCount]uint32
-	var sum uint64
 	for idIndex, id := range ids {
 		nameEnds[idIndex] = m.streams.nameEnds[id]
-		sum += uint64(m.states[id].head)
+		memory.Prefetch(&m.states[id])
 	}
 	for _, end := range nameEnds[:len(ids)] {
 		if end > 0 {
-			sum += uint64(m.streams.names[end-1] + m.streams.names[end-min(end, 24)])
+			memory.Prefetch(&m.streams.names[end-1])
+			memory.Prefetch(&m.streams.names[end-min(end, 24)])
 		}
 	}
-	keepLoads(sum)
 }

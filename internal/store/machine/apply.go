@@ -32,13 +32,17 @@ type batch struct {
 	events       []api.Event
 	mergeRecords []api.Event
 	outcomes     []outcome
-	// lastEvents and eventIDs hold indexes into events, by stream and by ID.
+	// lastEvents and eventIDs hold indexes into events, by stream and by ID. An
+	// event enters eventIDs only when a later append of the batch names its stream.
 	lastEvents map[string]int
 	eventIDs   map[eventKey]int
 
-	// appends and heads are scratch memory for one append.
+	lookahead lookahead
+	// lookups are those of lookahead that no evaluated append has taken.
+	lookups []storage.Lookup
+	// appends is the append being evaluated, and streams is parallel to it.
 	appends []api.StreamAppend
-	heads   []storage.Head
+	streams []streamState
 }
 
 // outcome is the answer to one command.
@@ -99,9 +103,8 @@ func (b *batch) reset() {
 	clear(b.events)
 	clear(b.outcomes)
 	b.events, b.outcomes, b.mergeRecords = b.events[:0], b.outcomes[:0], nil
-	if len(b.appends) != 1 || cap(b.appends) > 1 || cap(b.appends[0].Events) > 1 {
-		b.appends = nil
-	}
+	b.appends, b.lookups = nil, nil
+	b.lookahead.reset()
 }
 
 func (b *batch) evaluateEntry(entry *core.Entry) error {
@@ -113,6 +116,13 @@ func (b *batch) evaluateEntry(entry *core.Entry) error {
 		b.addEvent(newIncarnationEvent(b.realm, Incarnation{ID: entry.RealmID}, 0, b.entryTime))
 	}
 	for index, command := range entry.Commands {
+		if index%lookaheadCommandCount == 0 {
+			if err := b.lookahead.load(entry.Commands[index:min(index+lookaheadCommandCount, len(entry.Commands))], b.own, b.storedEnd); err != nil {
+				return err
+			}
+			b.lookups = b.lookahead.lookups
+		}
+		b.appends = b.lookahead.appends[index%lookaheadCommandCount]
 		var result outcome
 		if entry.Proposals != nil {
 			result.proposal, _ = entry.Proposals[index].(*Proposal)
@@ -140,7 +150,7 @@ func (b *batch) evaluateCommand(command []byte, result *outcome) error {
 		return fmt.Errorf("%w: empty command", codec.ErrMalformed)
 	}
 	if command[0] == commandAppend {
-		return b.evaluateAppend(command[1:], result)
+		return b.evaluateAppend(result)
 	}
 	reader := codec.NewReader(command[1:])
 	switch command[0] {

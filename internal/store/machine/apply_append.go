@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/storage"
 )
 
@@ -18,21 +17,27 @@ func newEventKey(stream, id string) eventKey {
 	return eventKey{stream: stream, id: api.CanonicalEventID(id)}
 }
 
-// evaluateAppend checks the event IDs, then the seals and expected versions,
-// and adds the events to the batch if all checks pass.
-func (b *batch) evaluateAppend(payload []byte, result *outcome) (err error) {
-	if b.appends, err = event.DecodeAppends(payload, b.appends); err != nil {
-		return err
-	}
-	b.heads = b.heads[:0]
+// streamState is the state of a stream before the append being evaluated.
+type streamState struct {
+	storage.Head
+	// isInBatch is true if the batch has events of the stream.
+	isInBatch bool
+	// lookups is parallel to the new events for the stream.
+	lookups []storage.Lookup
+}
+
+// evaluateAppend checks the event IDs of b.appends, then the seals and expected
+// versions, and adds the events to the batch if all checks pass.
+func (b *batch) evaluateAppend(result *outcome) error {
+	b.streams = b.streams[:0]
 	isAccepted := true
 	for index := range b.appends {
-		head, err := b.readHead(b.appends[index].Stream)
+		current, err := b.readStreamState(&b.appends[index])
 		if err != nil {
 			return err
 		}
-		b.heads = append(b.heads, head)
-		isAccepted = isAccepted && acceptsAppend(head, &b.appends[index])
+		b.streams = append(b.streams, current)
+		isAccepted = isAccepted && acceptsAppend(current.Head, &b.appends[index])
 	}
 	// A duplicate and a refusal both write nothing, so only the proposer tells them apart.
 	if !isAccepted && result.proposal == nil {
@@ -61,17 +66,41 @@ func acceptsAppend(head storage.Head, part *api.StreamAppend) bool {
 	return expected == head.Version || expected == api.AnyVersion || expected == api.StreamExists && head.Version != api.NoStream
 }
 
-func (b *batch) readHead(stream string) (storage.Head, error) {
-	if index, found := b.lastEvents[stream]; found {
-		return storage.Head{Version: b.events[index].Version, Sealed: b.events[index].Seal}, nil
+// readStreamState takes the lookups of part, which must be the next part of the lookahead.
+func (b *batch) readStreamState(part *api.StreamAppend) (current streamState, err error) {
+	current.lookups, b.lookups = b.lookups[:countLookups(part)], b.lookups[countLookups(part):]
+	var lastIndex int
+	switch lastIndex, current.isInBatch = b.lastEvents[part.Stream]; {
+	case current.isInBatch:
+		current.Head = storage.Head{Version: b.events[lastIndex].Version, Sealed: b.events[lastIndex].Seal}
+		b.indexEventIDs(lastIndex)
+	case current.lookups[0].HasHead:
+		current.Head = current.lookups[0].Head
+	default:
+		current.Head, err = b.own.Head(part.Stream, b.storedEnd)
 	}
-	return b.own.Head(stream, b.storedEnd)
+	return current, err
+}
+
+// indexEventIDs adds the last append to a stream, which ends at events[lastIndex], to
+// eventIDs. The earlier ones were added when that append was evaluated.
+func (b *batch) indexEventIDs(lastIndex int) {
+	stream := b.events[lastIndex].Stream
+	for index := lastIndex; index >= 0 && b.events[index].Stream == stream; index-- {
+		indexedCount := len(b.eventIDs)
+		if b.eventIDs[newEventKey(stream, b.events[index].ID)] = index; len(b.eventIDs) == indexedCount {
+			return
+		}
+	}
 }
 
 // findEvent returns the applied event of stream with the given ID, or nil.
-func (b *batch) findEvent(stream, id string) (*api.Event, error) {
+func (b *batch) findEvent(stream, id string, lookup *storage.Lookup) (*api.Event, error) {
 	if index, found := b.eventIDs[newEventKey(stream, id)]; found {
 		return &b.events[index], nil
+	}
+	if lookup.IsIDAbsent {
+		return nil, nil
 	}
 	stored, found, err := b.own.FindEvent(stream, id)
 	if err != nil || !found || stored.Position > b.storedEnd {
@@ -82,12 +111,15 @@ func (b *batch) findEvent(stream, id string) (*api.Event, error) {
 
 func (b *batch) hasStoredID() (bool, error) {
 	for partIndex := range b.appends {
-		part := &b.appends[partIndex]
-		if b.heads[partIndex].Version == api.NoStream {
+		part, current := &b.appends[partIndex], &b.streams[partIndex]
+		if current.Version == api.NoStream {
 			continue
 		}
 		for index := range part.Events {
-			if stored, err := b.findEvent(part.Stream, part.Events[index].ID); stored != nil || err != nil {
+			if current.lookups[index].IsIDAbsent && !current.isInBatch {
+				continue
+			}
+			if stored, err := b.findEvent(part.Stream, part.Events[index].ID, &current.lookups[index]); stored != nil || err != nil {
 				return true, err
 			}
 		}
@@ -101,7 +133,7 @@ func (b *batch) addAppend(result *outcome) {
 	}
 	firstIndex := len(b.events)
 	for partIndex := range b.appends {
-		part, version := &b.appends[partIndex], b.heads[partIndex].Version
+		part, version := &b.appends[partIndex], b.streams[partIndex].Version
 		answer := api.AppendResult{Stream: part.Stream, FirstVersion: version, LastVersion: version}
 		for index := range part.Events {
 			answer.FirstVersion, answer.LastVersion, answer.Position = version+1, answer.LastVersion+1, b.state.ownEnd+1
@@ -121,7 +153,6 @@ func (b *batch) addAppend(result *outcome) {
 
 func (b *batch) addEvent(added api.Event) {
 	b.lastEvents[added.Stream] = len(b.events)
-	b.eventIDs[newEventKey(added.Stream, added.ID)] = len(b.events)
 	b.events = append(b.events, added)
 	b.state.ownEnd, b.state.commitTime = added.Position, added.Time
 }
@@ -132,10 +163,10 @@ func (b *batch) addEvent(added api.Event) {
 func (b *batch) classifyOverlap(result *outcome) error {
 	results := make([]api.AppendResult, len(b.appends))
 	for partIndex := range b.appends {
-		part, version := &b.appends[partIndex], b.heads[partIndex].Version
+		part, version := &b.appends[partIndex], b.streams[partIndex].Version
 		answer := api.AppendResult{Stream: part.Stream, FirstVersion: version, LastVersion: version, Duplicate: true}
 		for index := range part.Events {
-			stored, err := b.findEvent(part.Stream, part.Events[index].ID)
+			stored, err := b.findEvent(part.Stream, part.Events[index].ID, &b.streams[partIndex].lookups[index])
 			if err != nil {
 				return err
 			}
@@ -170,10 +201,10 @@ func describeDifference(stored *api.Event, sent *api.NewEvent, expectedVersion a
 // describeRefusal returns the error for the first stream that does not accept its part of the append.
 func (b *batch) describeRefusal() error {
 	index := 0
-	for acceptsAppend(b.heads[index], &b.appends[index]) {
+	for acceptsAppend(b.streams[index].Head, &b.appends[index]) {
 		index++
 	}
-	part, head := &b.appends[index], b.heads[index]
+	part, head := &b.appends[index], b.streams[index].Head
 	if head.Sealed && len(part.Events) > 0 {
 		return newStreamError(api.CodeStreamSealed, part.Stream, "sealed at version %d", head.Version)
 	}

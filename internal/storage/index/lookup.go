@@ -1,0 +1,73 @@
+package index
+
+import "github.com/kolvana/realmlog/internal/memory"
+
+// MaxLookupCount bounds one call of LookUp, so that its prefetched memory fits in the CPU cache.
+const MaxLookupCount = prefetchCount
+
+// Lookup asks for the head of a stream and the presence of an event ID in it.
+type Lookup struct {
+	Stream string
+	// IDHash is from HashID.
+	IDHash uint64
+
+	// Head is valid if HasHead is set. Otherwise the caller needs Index.Head.
+	Head    Head
+	HasHead bool
+	// IsIDAbsent proves that the ID is not stored. Otherwise the caller needs Index.FindID.
+	IsIDAbsent bool
+}
+
+// LookUp answers up to MaxLookupCount lookups as of End, as far as memory allows.
+// It is faster than Head and FindID because the cache misses of all lookups overlap.
+func (x *Index) LookUp(lookups []Lookup) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if !x.indexIDs || x.closed.Load() {
+		return
+	}
+	var streamHashes [MaxLookupCount]uint64
+	for index := range lookups {
+		streamHashes[index] = hashName(lookups[index].Stream)
+		x.heads.prefetch(streamHashes[index])
+		prefetchID(x.spans, lookups[index].IDHash&^idOffsetMask)
+	}
+	for index := range lookups {
+		lookup := &lookups[index]
+		lookup.Head, lookup.HasHead = x.heads.getHashed(lookup.Stream, streamHashes[index])
+		lookup.IsIDAbsent = isIDAbsent(x.spans, lookup.IDHash&^idOffsetMask)
+	}
+}
+
+// prefetchID requires Index.mutex.
+func prefetchID(spans []span, hash uint64) {
+	for _, candidate := range spans {
+		switch candidate := candidate.(type) {
+		case *run:
+			memory.Prefetch(candidate.idFilter.selectBlock(hash))
+		case *memtable:
+			memory.Prefetch(&candidate.ids.slots[candidate.ids.selectSlot(hash)])
+		}
+	}
+}
+
+// isIDAbsent reports whether memory alone proves that no span has hash. It requires Index.mutex.
+func isIDAbsent(spans []span, hash uint64) bool {
+	var p probe
+	p.setHash(hash)
+	for _, candidate := range spans {
+		switch candidate := candidate.(type) {
+		case *run:
+			if candidate.idFilter.mayContain(&p) {
+				return false
+			}
+		case *memtable:
+			if candidate.appendIDMatches(nil, hash) != nil {
+				return false
+			}
+		default:
+			return false
+		}
+	}
+	return true
+}
