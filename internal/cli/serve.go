@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kolvana/realmlog/internal/memory"
 	"github.com/kolvana/realmlog/internal/node"
 )
 
@@ -23,6 +24,7 @@ func newServeCommand() *cobra.Command {
 			}
 			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
 			slog.SetDefault(slog.New(handler))
+			memory.SetHeapLimit()
 			return node.Run(command.Context(), config, options)
 		},
 	}
