@@ -20,6 +20,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// cancellationCheckInterval bounds how long Append outlasts its context.
 	cancellationCheckInterval = 20 * time.Millisecond
+	// checkIntervalPerCall extends that interval for a long backlog, so that checks take a small share of the time.
+	checkIntervalPerCall = 2 * time.Microsecond
 )
 
 // A nested message takes at least 2 bytes, so a batch is within the node's limit.
@@ -75,25 +77,28 @@ func (s *appendStream) scheduleCancellationCheck() {
 
 // releaseCanceledCalls gives an unknown outcome to the calls whose context has ended.
 func (s *appendStream) releaseCanceledCalls() {
-	s.isCheckScheduled.Store(false)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hasWaitingCalls := false
+	waitingCount := 0
 	check := func(call *appendCall) {
 		if call.ctx != nil && call.ctx.Err() != nil {
 			call.ctx = nil
 			call.outcomes <- appendOutcome{err: api.Errorf(api.CodeOutcomeUnknown, "no answer from %s", s.session.node.address)}
 		} else if call.ctx != nil {
-			hasWaitingCalls = true
+			waitingCount++
 		}
 	}
-	for call := s.queue.Load(); call != nil; call = call.older {
+	newest := s.queue.Load()
+	for call := newest; call != nil; call = call.older {
 		check(call)
 	}
 	for _, call := range s.sentCalls {
 		check(call)
 	}
-	if hasWaitingCalls {
+	// Only now may the next check be scheduled. Overlapping checks would hold mutex continuously.
+	if waitingCount > 0 {
+		time.AfterFunc(max(cancellationCheckInterval, time.Duration(waitingCount)*checkIntervalPerCall), s.releaseCanceledCalls)
+	} else if s.isCheckScheduled.Store(false); s.queue.Load() != newest {
 		s.scheduleCancellationCheck()
 	}
 }
