@@ -49,7 +49,7 @@ const (
 	// maxPartialBatchCount is the count of batches in flight from which a follower forwards only full ones.
 	maxPartialBatchCount = 8
 	// maxAdmittedCount and maxAdmittedBytes bound the unresolved proposals of one node.
-	maxAdmittedCount = 1 << 16
+	maxAdmittedCount = 1 << 14
 	maxAdmittedBytes = 48 << 20
 	// maxBacklogBytes bounds the unsynced entries, the unapplied entries and the forwarded batches.
 	maxBacklogBytes = 64 << 20
