@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -116,7 +117,7 @@ func (s realmStatus) writeTables(output io.Writer) {
 		}
 	}
 	writeLinks(output, s.Links)
-	writeMirrors(output, s.Mirrors)
+	writeMirrors(output, s.Mirrors, s.Links)
 }
 
 func writeLinks(output io.Writer, links []api.LinkStatus) {
@@ -130,20 +131,42 @@ func writeLinks(output io.Writer, links []api.LinkStatus) {
 	}
 }
 
-func writeMirrors(output io.Writer, mirrors []api.MirrorStatus) {
+func writeMirrors(output io.Writer, mirrors []api.MirrorStatus, links []api.LinkStatus) {
 	if len(mirrors) > 0 {
 		fmt.Fprintln(output)
 		writeRow(output, "MIRROR OF", "LAST CONTACT", "POSITION", "BACKLOG", "EVENTS/S", "TIME TO DRAIN", "FORK")
 	}
 	for _, mirror := range mirrors {
-		backlog := uint64(max(mirror.SourcePosition, mirror.Position) - mirror.Position)
-		var drainSeconds *float64
-		if mirror.EventsPerSecond >= 1 {
-			drainSeconds = new(float64(backlog) / mirror.EventsPerSecond)
-		}
-		writeRow(output, mirror.Realm, formatLastContact(mirror.LastContact), mirror.Position,
-			backlog, int64(mirror.EventsPerSecond), formatDrainTime(backlog, drainSeconds), mirror.Fork)
+		backlog, drainTime := formatMirrorBacklog(mirror, links)
+		writeRow(output, mirror.Realm, formatLastContact(mirror.LastContact), mirror.Position, backlog, int64(mirror.EventsPerSecond), drainTime, mirror.Fork)
 	}
+}
+
+// formatMirrorBacklog gives at most a lower bound for an origin that is cut off, because it may still be appending.
+func formatMirrorBacklog(mirror api.MirrorStatus, links []api.LinkStatus) (backlog, drainTime string) {
+	knownCount := uint64(max(mirror.SourcePosition, mirror.Position) - mirror.Position)
+	var drainSeconds *float64
+	if mirror.EventsPerSecond >= 1 {
+		drainSeconds = new(float64(knownCount) / mirror.EventsPerSecond)
+	}
+	switch {
+	case isOriginConnected(mirror, links):
+		return fmt.Sprint(knownCount), formatDrainTime(knownCount, drainSeconds)
+	case knownCount > 0:
+		return fmt.Sprint(">=", knownCount), "unknown"
+	default:
+		return "unknown", "unknown"
+	}
+}
+
+// maxRelayedContactAge is the silence after which an origin behind a relay counts as cut off.
+const maxRelayedContactAge = 15 * time.Second
+
+func isOriginConnected(mirror api.MirrorStatus, links []api.LinkStatus) bool {
+	if index := slices.IndexFunc(links, func(link api.LinkStatus) bool { return link.Realm == mirror.Realm }); index >= 0 {
+		return links[index].Connected
+	}
+	return mirror.LastContact != nil && time.Since(*mirror.LastContact) < maxRelayedContactAge
 }
 
 // maxDrainSeconds is the estimate above which a backlog counts as not shrinking.

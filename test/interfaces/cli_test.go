@@ -10,6 +10,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -50,3 +51,13 @@ func (sequentialT) Parallel() {}
 func (sequentialT) Verbose() bool { return testing.Verbose() }
 
 func (t sequentialT) Run(_ string, run func(testscript.T)) { run(t) }
+
+func TestStatusShowsAnUnknownBacklogForACutSite(t *testing.T) {
+	t.Parallel()
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1}})
+	local.WaitForMirror("hq", "site-01")
+	require.Regexp(t, `MIRROR OF.*\nsite-01 +\S+ ago +1 +0 +\d+ +0s`, local.RunCommand("hq", "status").Stdout)
+	local.Cut("site-01")
+	local.WaitForStatus("hq-1", func(status api.Status) bool { return !status.Links[0].Connected })
+	require.Regexp(t, `MIRROR OF.*\nsite-01 +\S+ ago +1 +unknown +\d+ +unknown`, local.RunCommand("hq", "status").Stdout)
+}
