@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -34,7 +35,7 @@ func (b constantBackend) AppendAsync(_ context.Context, _ []api.StreamAppend, do
 }
 
 func (b constantBackend) ReadEvents(_ context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
-	return api.EventPage{Events: b.events, Cursor: request.After + api.Cursor(len(b.events))}, nil
+	return api.EventPage{Events: slices.Clone(b.events), Cursor: request.After + api.Cursor(len(b.events))}, nil
 }
 
 func connectToConstantBackend(b *testing.B) (*client.Client, api.StreamAppend) {

@@ -70,7 +70,7 @@ func (p *eventPrinter) printPage(events []api.Event, mirror *api.MirrorStatus) (
 			return append(eventjson.AppendEventLine(buffer, event), '\n')
 		}
 	}
-	return events, eventjson.WriteEvents(p.command.OutOrStdout(), events, encode)
+	return events, eventjson.EncodeEvents(events, encode).WriteAndRelease(p.command.OutOrStdout())
 }
 
 func (p *eventPrinter) hasReachedLimit() bool { return p.limit > 0 && p.printedCount == p.limit }

@@ -13,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/orchestrator"
+	"github.com/kolvana/realmlog/internal/readbudget"
 	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/internal/server/metrics"
 	"github.com/kolvana/realmlog/internal/server/service"
@@ -38,6 +39,7 @@ type node struct {
 	environment environment
 	listeners   listeners
 	authority   *auth.Authority
+	readBudget  *readbudget.Budget
 
 	peers, links *transport.Endpoint
 	store        *store.Store
@@ -54,7 +56,7 @@ type node struct {
 // Run serves until ctx is done, and then transfers leadership before it stops.
 // It returns the error of the first component that fails.
 func Run(ctx context.Context, config Config, options Options) (err error) {
-	n := &node{config: config, options: options}
+	n := &node{config: config, options: options, readBudget: readbudget.New(readbudget.DefaultCapacity)}
 	if n.authority, err = auth.Open(auth.Config{Local: config.identity(), TLS: config.TLS, UsersFile: config.UsersFile}); err != nil {
 		return err
 	}

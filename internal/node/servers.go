@@ -40,7 +40,7 @@ func (n *node) serveGRPC(ctx context.Context) error {
 	server := grpcapi.NewServer(grpcapi.Config{Backend: n.backend, Builds: n.builds, Maintenance: n.maintenance}, options...)
 	kurrentapi.Register(server, n.backend, n.config.Realm)
 	context.AfterFunc(ctx, server.Stop)
-	return server.Serve(n.listeners.grpc)
+	return server.Serve(n.readBudget.WrapListener(n.listeners.grpc))
 }
 
 func (n *node) serveHTTP(ctx context.Context) error {
@@ -52,7 +52,7 @@ func (n *node) serveHTTP(ctx context.Context) error {
 		n.environment.addDebugRoutes(routes)
 	}
 	handler := httpapi.NewHandler(httpapi.Config{Backend: n.backend, Builds: n.builds, Maintenance: n.maintenance, Routes: routes})
-	listener := n.listeners.http
+	listener := n.readBudget.WrapListener(n.listeners.http)
 	if tlsConfig := n.authority.ClientPortTLS(); tlsConfig != nil {
 		listener, handler = tls.NewListener(listener, tlsConfig), access.AuthenticateHTTP(n.authority, handler)
 	}

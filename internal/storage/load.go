@@ -32,8 +32,8 @@ func (l *Log) runTasks(positions []api.Position, process func(start, end int) bo
 		}
 	}
 	var workers sync.WaitGroup
-	// Two tasks are typically a poll of recent events across a boundary.
-	for range min(l.readConcurrency, len(starts)/2) - 1 {
+	// The first and the last task are partial, so together they need one goroutine.
+	for range min(l.readConcurrency, len(starts)-2) - 1 {
 		workers.Go(work)
 	}
 	work()

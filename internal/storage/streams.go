@@ -37,6 +37,11 @@ func (l *Log) FindEvent(stream, id string) (api.Event, bool, error) {
 // ReadStream returns a page of a stream as of position limit. It ignores the
 // Wait, Stale and MinPosition of request. LastVersion is api.NoStream if the stream has no event.
 func (l *Log) ReadStream(request api.ReadStreamRequest, limit api.Position) (api.StreamPage, error) {
+	return l.ReadStreamWithin(request, limit, api.MaxPageBytes)
+}
+
+// ReadStreamWithin is ReadStream with maxBytes instead of api.MaxPageBytes.
+func (l *Log) ReadStreamWithin(request api.ReadStreamRequest, limit api.Position, maxBytes int) (api.StreamPage, error) {
 	limit = l.resolveLimit(limit)
 	head, err := l.index.Head(request.Stream, limit)
 	if err != nil {
@@ -56,7 +61,7 @@ func (l *Log) ReadStream(request api.ReadStreamRequest, limit api.Position) (api
 		slices.Reverse(positions)
 		version, step = firstVersion+api.Version(count-1), -1
 	}
-	if page.Events, err = l.loadEvents(positions, api.MaxPageBytes); err != nil {
+	if page.Events, err = l.loadEvents(positions, maxBytes); err != nil {
 		return api.StreamPage{}, err
 	}
 	for eventIndex := range page.Events {

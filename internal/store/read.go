@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/readbudget"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -29,7 +30,12 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 		plan.watchKey, plan.interval = watchKey{name: request.Stream}, recheckInterval
 	}
 	err = s.runRead(ctx, plan, func(view *machine.View, _ bool) (isComplete bool, err error) {
-		page, err = view.ReadStream(request)
+		err = readbudget.ReadPage(ctx, request.Limit, func(limit readbudget.PageLimit) (_ int, err error) {
+			limited := request
+			limited.Limit = limit.MaxItems
+			page, err = view.ReadStreamWithin(limited, limit.MaxBytes)
+			return readbudget.CountEventBytes(page.Events), err
+		})
 		return len(page.Events) > 0 || page.Sealed, err
 	})
 	return page, err
@@ -52,7 +58,13 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 	}
 	after := request.After
 	err = s.runRead(ctx, plan, func(view *machine.View, isOverdue bool) (isComplete bool, err error) {
-		if page, err = view.ReadEvents(request); err != nil {
+		err = readbudget.ReadPage(ctx, request.Limit, func(limit readbudget.PageLimit) (_ int, err error) {
+			limited := request
+			limited.Limit = limit.MaxItems
+			page, err = view.ReadEventsWithin(limited, limit.MaxBytes)
+			return readbudget.CountEventBytes(page.Events), err
+		})
+		if err != nil {
 			return false, err
 		}
 		request.After = page.Cursor
@@ -66,9 +78,11 @@ func (s *Store) ListStreams(ctx context.Context, request api.ListStreamsRequest)
 	if err := machine.ResolveListRequest(&request); err != nil {
 		return list, err
 	}
-	err = s.readOnce(ctx, request.Stale, func(view *machine.View) (err error) {
-		list, err = view.ListStreams(request)
-		return err
+	err = s.readOnce(ctx, request.Stale, func(view *machine.View) error {
+		return readbudget.ReadPage(ctx, request.Limit, func(readbudget.PageLimit) (_ int, err error) {
+			list, err = view.ListStreams(request)
+			return len(list.Streams) * api.MaxStreamBytes, err
+		})
 	})
 	return list, err
 }

@@ -15,16 +15,6 @@ const (
 	MaxResponseBytes = 64 << 20
 )
 
-// bufferPool has a tier for every power of two. The default pool of gRPC has
-// none between 32 KiB and 1 MiB, so each pending page would hold 1 MiB.
-var bufferPool = func() mem.BufferPool {
-	var sizes []int
-	for size := 2 << 10; size <= MaxResponseBytes; size *= 2 {
-		sizes = append(sizes, size)
-	}
-	return mem.NewTieredBufferPool(sizes...)
-}()
-
 // Encoded is a message in protobuf wire format, which Codec passes through.
 type Encoded []byte
 
@@ -32,7 +22,8 @@ type Encoded []byte
 // slices of a decoded message share one allocation that is never reused.
 type Codec struct{}
 
-type fastMarshaler interface {
+// FastMarshaler is a message with generated encoding methods.
+type FastMarshaler interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
@@ -44,12 +35,15 @@ type fastUnmarshaler interface {
 // Name implements encoding.CodecV2.
 func (Codec) Name() string { return proto.Name }
 
-// Marshal implements encoding.CodecV2. The result does not refer to message.
+// Marshal implements encoding.CodecV2. The result does not refer to message, unless
+// that is a mem.Buffer with an encoded message, whose reference passes to gRPC.
 func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 	switch message := message.(type) {
+	case mem.Buffer:
+		return mem.BufferSlice{message}, nil
 	case Encoded:
-		return mem.BufferSlice{mem.Copy(message, bufferPool)}, nil
-	case fastMarshaler:
+		return mem.BufferSlice{mem.Copy(message, sharedPool{})}, nil
+	case FastMarshaler:
 		buffer := allocateBuffer(message.SizeVT())
 		_, err := message.MarshalToSizedBufferVT(buffer.ReadOnlyData())
 		return mem.BufferSlice{buffer}, err
@@ -62,19 +56,19 @@ func allocateBuffer(size int) mem.Buffer {
 	if mem.IsBelowBufferPoolingThreshold(size) {
 		return make(mem.SliceBuffer, size)
 	}
-	return mem.NewBuffer(bufferPool.Get(size), bufferPool)
+	return mem.NewBuffer(sharedPool{}.Get(size), sharedPool{})
 }
 
 // Unmarshal implements encoding.CodecV2.
 func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
 	switch message := message.(type) {
 	case *Encoded:
-		*message = data.Materialize()
+		*message = joinBuffers(data)
 		return nil
 	case *pb.AppendRequest:
-		return decodeBounded(data.Materialize(), nestingPath[1:], message)
+		return decodeBounded(joinBuffers(data), nestingPath[1:], message)
 	case fastUnmarshaler:
-		return message.UnmarshalVTUnsafe(data.Materialize())
+		return message.UnmarshalVTUnsafe(joinBuffers(data))
 	default:
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, message)
 	}

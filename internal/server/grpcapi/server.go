@@ -26,6 +26,9 @@ type Config struct {
 // the ping with which gRPC otherwise measures the link after received data.
 const receiveWindowBytes = 1 << 20
 
+// maxHeaderBytes replaces the default of 16 MiB, which any unauthenticated call could allocate.
+const maxHeaderBytes = 64 << 10
+
 // NewServer returns a server on which further services can be registered.
 // Credentials and interceptors go in options. Append streams and subscriptions
 // never end by themselves, so end the server with Stop rather than GracefulStop.
@@ -33,6 +36,9 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 	server := grpc.NewServer(append([]grpc.ServerOption{
 		grpc.ForceServerCodecV2(wire.Codec{}),
 		grpc.MaxRecvMsgSize(wire.MaxRequestBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ChainUnaryInterceptor(chargeUnaryRead),
+		grpc.ChainStreamInterceptor(chargeStreamingRead),
 		grpc.StaticStreamWindowSize(receiveWindowBytes),
 		grpc.StaticConnWindowSize(receiveWindowBytes),
 		grpc.WriteBufferSize(128 << 10),

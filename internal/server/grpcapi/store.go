@@ -2,7 +2,6 @@ package grpcapi
 
 import (
 	"context"
-	"iter"
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
@@ -39,29 +38,11 @@ func (s storeServer) ReadEvents(ctx context.Context, request *pb.ReadEventsReque
 }
 
 func (s storeServer) SubscribeStream(request *pb.ReadStreamRequest, stream pb.Store_SubscribeStreamServer) error {
-	return sendPages(service.ReadStreamPages(stream.Context(), s.backend, wire.FromReadStreamRequest(request)), wire.ToStreamPage, stream.Send)
+	return sendPages(stream, service.ReadStreamPages(stream.Context(), s.backend, wire.FromReadStreamRequest(request)), encodeStreamPage)
 }
 
 func (s storeServer) SubscribeEvents(request *pb.ReadEventsRequest, stream pb.Store_SubscribeEventsServer) error {
-	pages := wire.Prefetch(stream.Context(), func(ctx context.Context) iter.Seq2[api.EventPage, error] {
-		return service.ReplayPages(ctx, s.backend, wire.FromReadEventsRequest(request))
-	})
-	return sendPages(pages, wire.ToEventPage, stream.Send)
-}
-
-// sendPages blocks in send while the client does not read, so a stalled
-// subscriber holds a constant number of pages.
-func sendPages[Page, Message any](pages iter.Seq2[Page, error], convert func(Page, *Message) *Message, send func(*Message) error) error {
-	message := new(Message)
-	for page, err := range pages {
-		if err != nil {
-			return wire.ToStatusError(api.AsError(err, api.CodeUnavailable))
-		}
-		if err := send(convert(page, message)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return sendPages(stream, service.ReplayPages(stream.Context(), s.backend, wire.FromReadEventsRequest(request)), encodeEventPage)
 }
 
 func (s storeServer) ListStreams(ctx context.Context, request *pb.ListStreamsRequest) (*pb.StreamList, error) {

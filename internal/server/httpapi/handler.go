@@ -66,9 +66,9 @@ func NewHandler(config Config) http.Handler {
 		"/readyz":               methods{http.MethodGet: h.serveReadiness},
 		"/v1/status":            methods{http.MethodGet: h.serveStatus},
 		"/v1/append":            methods{http.MethodPost: h.withBody(h.appendToStreams)},
-		"/v1/events":            methods{http.MethodGet: h.readEvents},
-		"/v1/streams":           methods{http.MethodGet: h.listStreams},
-		"/v1/streams/{name...}": methods{http.MethodGet: h.readStream, http.MethodPost: h.withBody(h.appendToStream)},
+		"/v1/events":            methods{http.MethodGet: chargeReads(h.readEvents)},
+		"/v1/streams":           methods{http.MethodGet: chargeReads(h.listStreams)},
+		"/v1/streams/{name...}": methods{http.MethodGet: chargeReads(h.readStream), http.MethodPost: h.withBody(h.appendToStream)},
 	}
 	if config.Maintenance != nil {
 		maps.Copy(routes, h.listMaintenanceRoutes(config.Maintenance))

@@ -3,10 +3,12 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
+	"net"
 	"net/http"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/eventjson"
+	"github.com/kolvana/realmlog/internal/readbudget"
 )
 
 // callRead checks the remaining parameters and calls read within the timeout parameter.
@@ -44,7 +46,7 @@ func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	return writePage(writer, page.Events, struct {
+	return writePage(request.Context(), writer, page.Events, struct {
 		LastVersion api.Version       `json:"last_version"`
 		Sealed      bool              `json:"sealed"`
 		Mirror      *api.MirrorStatus `json:"mirror,omitempty"`
@@ -75,28 +77,47 @@ func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	return writePage(writer, page.Events, struct {
+	return writePage(request.Context(), writer, page.Events, struct {
 		Cursor api.Cursor        `json:"cursor"`
 		End    bool              `json:"end"`
 		Mirror *api.MirrorStatus `json:"mirror,omitempty"`
 	}{page.Cursor, page.End, page.Mirror})
 }
 
+// chargeReads charges the pages that handle reads to the node's read budget.
+func chargeReads(handle handlerFunc) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+		ctx, endCall := readbudget.StartCall(request.Context(), localAddress)
+		defer endCall()
+		return handle(writer, request.WithContext(ctx))
+	}
+}
+
+// encodePage clears events and returns their text, which counts against the read budget until release is called.
+func encodePage(ctx context.Context, events []api.Event, encode eventjson.EncodeFunc) (_ eventjson.Text, release func()) {
+	text := eventjson.EncodeEvents(events, encode)
+	clear(events)
+	return text, readbudget.HoldEncodedPage(ctx, text.CountBytes())
+}
+
 // writePage answers with an object that has "events" and the fields of summary.
-func writePage(writer http.ResponseWriter, events []api.Event, summary any) error {
+func writePage(ctx context.Context, writer http.ResponseWriter, events []api.Event, summary any) error {
 	encodedSummary, err := json.Marshal(summary)
 	if err != nil {
 		return err
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	// A write fails only if the client is gone.
-	_, _ = deadlineWriter{writer}.Write([]byte(`{"events":[`))
-	_ = eventjson.WriteEvents(deadlineWriter{writer}, events, func(buffer []byte, event *api.Event) []byte {
+	text, release := encodePage(ctx, events, func(buffer []byte, event *api.Event) []byte {
 		if event != &events[0] {
 			buffer = append(buffer, ',')
 		}
 		return eventjson.AppendEvent(buffer, event)
 	})
+	defer release()
+	// A write fails only if the client is gone.
+	_, _ = deadlineWriter{writer}.Write([]byte(`{"events":[`))
+	_ = text.WriteAndRelease(deadlineWriter{writer})
 	_, _ = deadlineWriter{writer}.Write(append(append([]byte("],"), encodedSummary[1:]...), '\n'))
 	return nil
 }

@@ -100,7 +100,7 @@ func sendPages[Page any](ctx context.Context, writer http.ResponseWriter, pages 
 			body, _ := json.Marshal(errorBody{api.AsError(err, api.CodeInternal)})
 			stream.sendText(fmt.Sprintf("event: error\ndata: %s\n\n", body))
 		}
-		if err != nil || !stream.send(func(output io.Writer) error { return eventjson.WriteEvents(output, extractEvents(page), encode) }) {
+		if err != nil || !stream.sendEvents(ctx, extractEvents(page), encode) {
 			return
 		}
 	}
@@ -117,6 +117,12 @@ func (s *eventStream) send(write func(io.Writer) error) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return write(deadlineWriter{s.writer}) == nil && http.NewResponseController(s.writer).Flush() == nil
+}
+
+func (s *eventStream) sendEvents(ctx context.Context, events []api.Event, encode eventjson.EncodeFunc) bool {
+	text, release := encodePage(ctx, events, encode)
+	defer release()
+	return s.send(text.WriteAndRelease)
 }
 
 func (s *eventStream) sendText(text string) {

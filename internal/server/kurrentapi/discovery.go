@@ -49,8 +49,9 @@ func (s gossipServer) Read(ctx context.Context, _ *shared.Empty) (*gossip.Cluste
 		host, portText, _ := net.SplitHostPort(member.GRPCAddress)
 		if port, err := strconv.ParseUint(portText, 10, 16); err == nil {
 			cluster.Members = append(cluster.Members, &gossip.MemberInfo{
-				InstanceId: toUUID(status.Realm+"/"+member.Name, false), TimeStamp: toTicks(time.Now()),
-				State: selectMemberState(status, member), IsAlive: true,
+				InstanceId: &shared.UUID{Value: &shared.UUID_String_{String_: toUUID(status.Realm + "/" + member.Name).String()}},
+				TimeStamp:  toTicks(time.Now()),
+				State:      selectMemberState(status, member), IsAlive: true,
 				HttpEndPoint: &gossip.EndPoint{Address: host, Port: uint32(port)},
 			})
 		}

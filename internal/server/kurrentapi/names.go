@@ -65,18 +65,12 @@ func fromUUID(id *shared.UUID) string {
 }
 
 // toUUID represents an id that is not a hyphenated UUID by its version 5 UUID.
-func toUUID(id string, asString bool) *shared.UUID {
+func toUUID(id string) uuid.UUID {
 	const hyphenatedLength = 36
-	value, err := uuid.Parse(id)
-	if err != nil || len(id) != hyphenatedLength {
-		value = uuid.NewSHA1(uuid.Nil, []byte(id))
+	if value, err := uuid.Parse(id); err == nil && len(id) == hyphenatedLength {
+		return value
 	}
-	if asString {
-		return &shared.UUID{Value: &shared.UUID_String_{String_: value.String()}}
-	}
-	return &shared.UUID{Value: &shared.UUID_Structured_{Structured: &shared.UUID_Structured{
-		MostSignificantBits: int64(binary.BigEndian.Uint64(value[:])), LeastSignificantBits: int64(binary.BigEndian.Uint64(value[8:])),
-	}}}
+	return uuid.NewSHA1(uuid.Nil, []byte(id))
 }
 
 // toTicks returns instant in units of 100 ns since 1970.

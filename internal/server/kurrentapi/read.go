@@ -3,14 +3,16 @@ package kurrentapi
 import (
 	"context"
 	"math"
-	"strconv"
 
 	"github.com/google/uuid"
-	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/shared"
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/streams"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/bufferpool"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/readbudget"
+	"github.com/kolvana/realmlog/internal/wire"
 )
 
 // readCall is one read or subscription.
@@ -57,33 +59,38 @@ func (r *readCall) selectPageLimit() int {
 	return int(max(1, min(r.remainingCount, api.DefaultPageEvents)))
 }
 
-// sendEvents sends up to remainingCount of events.
-func (r *readCall) sendEvents(events []api.Event) error {
-	events = events[:min(uint64(len(events)), r.remainingCount)]
-	r.remainingCount -= uint64(len(events))
-	for index := range events {
-		if err := r.call.Send(r.toEventResponse(&events[index])); err != nil {
+// sendEvents sends up to remainingCount of the events of page, and clears page.
+func (r *readCall) sendEvents(page []api.Event) error {
+	count := min(uint64(len(page)), r.remainingCount)
+	r.remainingCount -= count
+	data, ends := r.encodeEvents(page[:count])
+	clear(page)
+	responses := wire.NewTrackedBuffer(data, readbudget.HoldEncodedPage(r.ctx, cap(*data)))
+	defer responses.Free()
+	start := 0
+	for _, end := range ends {
+		if err := r.call.SendMsg(responses.Slice(start, end)); err != nil {
 			return err
 		}
+		start = end
 	}
 	return nil
 }
 
-func (r *readCall) toEventResponse(event *api.Event) *streams.ReadResp {
-	contentType, cursor := jsonContentType, uint64(event.Cursor)
-	if event.Binary {
-		contentType = binaryContentType
+// encodeEvents returns one response for each event, and the offsets at which they end.
+func (r *readCall) encodeEvents(events []api.Event) (data *[]byte, ends []int) {
+	byteCount := 0
+	for index := range events {
+		byteCount += responseOverheadBytes + event.CountBytes(&events[index])
 	}
-	return &streams.ReadResp{Content: &streams.ReadResp_Event{Event: &streams.ReadResp_ReadEvent{
-		Position: &streams.ReadResp_ReadEvent_CommitPosition{CommitPosition: cursor},
-		Event: &streams.ReadResp_ReadEvent_RecordedEvent{
-			Id:               toUUID(event.ID, r.options.GetUuidOption().GetString_() != nil),
-			StreamIdentifier: &shared.StreamIdentifier{StreamName: []byte(r.names.formatName(event.Stream))},
-			StreamRevision:   uint64(event.Version), PreparePosition: cursor, CommitPosition: cursor,
-			Metadata:       map[string]string{typeKey: formatType(event), contentTypeKey: contentType, createdKey: strconv.FormatInt(toTicks(event.Time), 10)},
-			CustomMetadata: event.Metadata, Data: event.Data,
-		},
-	}}}
+	data, ends = bufferpool.Get(byteCount), make([]int, len(events))
+	*data = (*data)[:0]
+	encoder := eventEncoder{names: r.names, usesStringIDs: r.options.GetUuidOption().GetString_() != nil}
+	for index := range events {
+		*data = encoder.appendResponse(*data, &events[index])
+		ends[index] = len(*data)
+	}
+	return data, ends
 }
 
 // formatType marks the events of a system stream, which is how clients recognize and exclude them.

@@ -12,7 +12,8 @@ import (
 )
 
 // Backend is what the APIs serve. Service implements it, and a decorator can
-// wrap it: every method receives the context of the client's request.
+// wrap it: every method receives the context of the client's request. The caller
+// of a read owns the Events slice of its page.
 type Backend interface {
 	api.Store
 	api.Admin

@@ -3,7 +3,6 @@ package service_test
 import (
 	"context"
 	"errors"
-	"iter"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -120,21 +119,33 @@ func TestReplayNeedsAMajorityOnlyAtItsStartAndEnd(t *testing.T) {
 	require.Equal(t, 2, store.linearizableReadCount)
 }
 
-func TestPagesShrinkOnlyWhileManySubscribersHoldPages(t *testing.T) {
-	for range 2 {
-		t.Run("round", func(t *testing.T) {
-			var pageLengths []int
-			for range 40 {
-				next, stop := iter.Pull2(service.ReplayPages(t.Context(), &laggingStore{}, api.ReadEventsRequest{Limit: api.MaxPageEvents}))
-				t.Cleanup(stop)
-				var page api.EventPage
-				for range 4 {
-					page, _, _ = next()
-				}
-				pageLengths = append(pageLengths, len(page.Events))
-			}
-			require.Equal(t, api.MaxPageEvents, pageLengths[0])
-			require.Equal(t, 256, pageLengths[39])
-		})
+// liveStore has a new event every 10 ms, until it loses its majority at cutAt.
+type liveStore struct {
+	api.Store
+	cutAt                 time.Time
+	linearizableReadCount int
+}
+
+func (s *liveStore) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	if time.Sleep(10 * time.Millisecond); time.Now().After(s.cutAt) {
+		if request.Stale {
+			<-ctx.Done()
+		}
+		return api.EventPage{}, api.Errorf(api.CodeUnavailable, "no leader")
 	}
+	if !request.Stale {
+		s.linearizableReadCount++
+	}
+	return api.EventPage{Events: make([]api.Event, 1), Cursor: request.After + 1, End: true}, nil
+}
+
+func TestLiveSubscriptionChecksTheMajorityEachSecondAndEndsWithoutIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, codeCounts := &liveStore{cutAt: time.Now().Add(10 * time.Second)}, map[api.Code]int{}
+		for _, err := range service.ReplayPages(t.Context(), store, api.ReadEventsRequest{Wait: true}) {
+			codeCounts[api.CodeOf(err)]++
+		}
+		require.Equal(t, map[api.Code]int{"": 1000, api.CodeUnavailable: 1}, codeCounts)
+		require.Equal(t, 10, store.linearizableReadCount)
+	})
 }

@@ -1,12 +1,13 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"iter"
-	"sync/atomic"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/readbudget"
 )
 
 const (
@@ -15,15 +16,9 @@ const (
 	// A page may have pageGrowthFactor times the events of the previous one, or initialPageEvents.
 	initialPageEvents = 64
 	pageGrowthFactor  = 8
-	// Above maxHeldPageBytes, pages are reduced to about reducedPageBytes.
-	maxHeldPageBytes = 64 << 20
-	reducedPageBytes = 64 << 10
-	// eventOverheadBytes is the memory of an event besides its payloads.
-	eventOverheadBytes = 256
+	// majorityCheckInterval is how long live pages are read without another majority round trip.
+	majorityCheckInterval = time.Second
 )
-
-// heldPageBytes sums the latest pages of all subscriptions of the process.
-var heldPageBytes atomic.Int64
 
 // ReplayPages is api.ReplayPages for a remote subscriber, as described at subscription.
 func ReplayPages(ctx context.Context, store api.Store, request api.ReadEventsRequest) iter.Seq2[api.EventPage, error] {
@@ -40,7 +35,7 @@ func runSubscription[Request, Page any](ctx context.Context, store api.Store, re
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		reader := &subscription{Store: store, cancel: cancel}
-		defer reader.recordPage(nil, nil)
+		readbudget.MarkSubscription(ctx)
 		open(ctx, reader, request)(yield)
 	}
 }
@@ -49,59 +44,76 @@ func runSubscription[Request, Page any](ctx context.Context, store api.Store, re
 //
 //   - It ends with a transient error that persists, so that the subscriber can
 //     move to another node.
-//   - Pages start small and grow, and they shrink while subscribers hold much
-//     memory, so that many stalled subscribers cannot each hold full pages.
-//   - History is read without a majority round trip per page. A stale read returns
-//     the same committed events; only the claim to be at the head needs a majority.
+//   - Pages start small, so that the first event arrives early, and grow up to
+//     the limit of the read budget.
+//   - A stale read returns the same committed events as a linearizable one. So a
+//     majority round trip is needed only for the first claim to be at the head, and once
+//     per majorityCheckInterval to notice that this node is cut off.
 type subscription struct {
 	api.Store
 	cancel       context.CancelCauseFunc
 	failingSince time.Time
-	isInHistory  bool
-	// eventCount and byteCount describe the latest page.
-	eventCount, byteCount int
+	// confirmedAt is when a linearizable read last reached the head.
+	confirmedAt time.Time
+	// eventCount, isInHistory and isLive describe the latest page. After an error neither flag is set.
+	eventCount          int
+	isInHistory, isLive bool
 }
 
-func (s *subscription) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+func (s *subscription) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (page api.EventPage, err error) {
 	skipsMajority := s.isInHistory && !request.Stale && !request.Backward
-	if skipsMajority {
-		request.Stale, request.Wait = true, false
-	}
+	request.Stale, request.Wait = request.Stale || skipsMajority, request.Wait && !skipsMajority
 	request.Limit = s.selectLimit(request.Limit)
-	page, err := s.Store.ReadEvents(ctx, request)
-	s.recordPage(page.Events, err)
+	err = s.readPage(ctx, request.Wait && !request.Backward, request.Stale, func(ctx context.Context, isStale bool) (err error) {
+		request.Stale = isStale
+		page, err = s.Store.ReadEvents(ctx, request)
+		return err
+	})
+	s.recordPage(len(page.Events), page.End, request.Stale, err)
 	s.isInHistory = err == nil && !page.End && page.Cursor != request.After
 	page.End = page.End && !skipsMajority
 	return page, err
 }
 
-func (s *subscription) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+func (s *subscription) ReadStream(ctx context.Context, request api.ReadStreamRequest) (page api.StreamPage, err error) {
 	request.Limit = s.selectLimit(request.Limit)
-	page, err := s.Store.ReadStream(ctx, request)
-	s.recordPage(page.Events, err)
+	err = s.readPage(ctx, request.Wait && !request.Backward, request.Stale, func(ctx context.Context, isStale bool) (err error) {
+		request.Stale = isStale
+		page, err = s.Store.ReadStream(ctx, request)
+		return err
+	})
+	s.recordPage(len(page.Events), request.From > page.LastVersion-api.Version(len(page.Events)), request.Stale, err)
 	return page, err
+}
+
+func (s *subscription) readPage(ctx context.Context, waits, isStale bool, read func(ctx context.Context, isStale bool) error) error {
+	if waits && s.isLive {
+		readbudget.PaceLivePage(ctx)
+	}
+	if deadline := s.confirmedAt.Add(majorityCheckInterval); waits && time.Now().Before(deadline) {
+		confirmed, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		if err := read(confirmed, true); confirmed.Err() == nil || !api.IsTransient(err) {
+			return err
+		}
+	}
+	return read(ctx, isStale)
 }
 
 // selectLimit passes an invalid limit on, for the store to refuse.
 func (s *subscription) selectLimit(requested int) int {
-	limit, err := api.ResolvePageLimit(requested)
-	switch {
-	case err != nil:
+	limit, err := api.ResolvePageLimit(cmp.Or(requested, api.MaxPageEvents))
+	if err != nil {
 		return requested
-	case s.eventCount > 0 && heldPageBytes.Load() > maxHeldPageBytes:
-		return min(limit, max(1, reducedPageBytes*s.eventCount/s.byteCount))
-	default:
-		return min(limit, max(initialPageEvents, pageGrowthFactor*s.eventCount))
 	}
+	return min(limit, max(initialPageEvents, pageGrowthFactor*s.eventCount))
 }
 
-func (s *subscription) recordPage(events []api.Event, err error) {
-	byteCount := len(events) * eventOverheadBytes
-	for index := range events {
-		byteCount += len(events[index].Data) + len(events[index].Metadata)
+func (s *subscription) recordPage(eventCount int, isAtHead, isStale bool, err error) {
+	s.eventCount, s.isLive = eventCount, isAtHead && err == nil
+	if s.isLive && !isStale {
+		s.confirmedAt = time.Now()
 	}
-	heldPageBytes.Add(int64(byteCount - s.byteCount))
-	s.eventCount, s.byteCount = len(events), byteCount
 	switch {
 	case err == nil:
 		s.failingSince = time.Time{}

@@ -203,8 +203,10 @@ func (b *Block) readText(index, field int) string {
 }
 
 func (b *Block) readRow(index int, view *row) {
-	view.parse(b.rows[b.findRowOffset(index):b.rowEnds[index]])
+	view.parse(b.sliceRow(index))
 }
+
+func (b *Block) sliceRow(index int) []byte { return b.rows[b.findRowOffset(index):b.rowEnds[index]] }
 
 // findRowOffset returns the offset of the row at index, which may equal Len.
 func (b *Block) findRowOffset(index int) int {
@@ -223,11 +225,17 @@ func (b *Block) hasColumns(columns Columns) bool { return (columns|Headers)&^b.c
 
 // copySelected returns a copy of the selected rows, without their positions.
 func (b *Block) copySelected(selected *selection) (result Block) {
-	var view row
+	var byteCount, rowCount int
 	for index := range b.Len() {
 		if selected.includes(index) {
-			b.readRow(index, &view)
-			result.appendRow(&view)
+			byteCount, rowCount = byteCount+len(b.sliceRow(index)), rowCount+1
+		}
+	}
+	result.rows, result.rowEnds = make([]byte, 0, byteCount), make([]uint32, 0, rowCount)
+	for index := range b.Len() {
+		if selected.includes(index) {
+			result.rows = append(result.rows, b.sliceRow(index)...)
+			result.rowEnds = append(result.rowEnds, uint32(len(result.rows)))
 		}
 	}
 	return result

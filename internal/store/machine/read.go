@@ -83,6 +83,11 @@ func replaceRealm(stream, from, to string) string {
 // ReadStream is api.Store.ReadStream without blocking: it ignores MinPosition,
 // and with Wait returns an empty page where the caller should wait.
 func (v *View) ReadStream(request api.ReadStreamRequest) (api.StreamPage, error) {
+	return v.ReadStreamWithin(request, api.MaxPageBytes)
+}
+
+// ReadStreamWithin is ReadStream with maxBytes instead of api.MaxPageBytes.
+func (v *View) ReadStreamWithin(request api.ReadStreamRequest, maxBytes int) (api.StreamPage, error) {
 	page := api.StreamPage{LastVersion: api.NoStream}
 	if err := ResolveStreamRequest(&request); err != nil {
 		return page, err
@@ -96,7 +101,7 @@ func (v *View) ReadStream(request api.ReadStreamRequest) (api.StreamPage, error)
 	limit, err := found.resolveLimit(request.Stale)
 	if limit > 0 {
 		request.Stream = replaceRealm(stream, found.name, found.realm)
-		page, err = found.log.ReadStream(request, limit)
+		page, err = found.log.ReadStreamWithin(request, limit, maxBytes)
 	}
 	if err == nil && page.LastVersion == api.NoStream && (!request.Wait || request.Backward) {
 		err = api.Errorf(api.CodeNotFound, "stream %q has no events", stream)
@@ -106,18 +111,23 @@ func (v *View) ReadStream(request api.ReadStreamRequest) (api.StreamPage, error)
 
 // ReadEvents is api.Store.ReadEvents without blocking: it ignores Wait and MinPosition.
 func (v *View) ReadEvents(request api.ReadEventsRequest) (api.EventPage, error) {
+	return v.ReadEventsWithin(request, api.MaxPageBytes)
+}
+
+// ReadEventsWithin is ReadEvents with maxBytes instead of api.MaxPageBytes.
+func (v *View) ReadEventsWithin(request api.ReadEventsRequest, maxBytes int) (api.EventPage, error) {
 	if err := ResolveEventsRequest(&request); err != nil {
 		return api.EventPage{}, err
 	}
 	if request.Realm == "" {
-		return v.readMerged(&request)
+		return v.readMerged(&request, maxBytes)
 	}
 	found, err := v.openSource(request.Realm)
 	if err != nil {
 		return api.EventPage{}, err
 	}
 	request.Filter.StreamPrefix = replaceRealm(request.Filter.StreamPrefix, found.name, found.realm)
-	return replayRealm(&found, &request)
+	return replayRealm(&found, &request, maxBytes)
 }
 
 // window is the cursors that a replay has yet to examine: above after, up to last.
@@ -144,7 +154,7 @@ func (w window) findExitCursor(isBackward bool) api.Cursor {
 	return w.last
 }
 
-func replayRealm(found *source, request *api.ReadEventsRequest) (api.EventPage, error) {
+func replayRealm(found *source, request *api.ReadEventsRequest, maxBytes int) (api.EventPage, error) {
 	head := found.committed
 	if request.Stale {
 		head = found.readable
@@ -155,7 +165,7 @@ func replayRealm(found *source, request *api.ReadEventsRequest) (api.EventPage, 
 		return page, nil
 	}
 	input := scan{source: *found, request: request, first: api.Position(remaining.after + 1), last: api.Position(remaining.last)}
-	events, err := input.read(request.Limit, api.MaxPageBytes)
+	events, err := input.read(request.Limit, maxBytes)
 	if err != nil {
 		return api.EventPage{}, err
 	}

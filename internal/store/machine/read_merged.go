@@ -3,6 +3,7 @@ package machine
 import (
 	"container/heap"
 	"errors"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
@@ -27,9 +28,11 @@ type merger struct {
 	request *api.ReadEventsRequest
 	order   *mergelog.Order
 	// inputs is a heap by cursor, in the direction of request.
-	inputs    []*mergeInput
-	events    []api.Event
-	byteCount int
+	inputs              []*mergeInput
+	events              []api.Event
+	byteCount, maxBytes int
+	// expectedCount is the length of the page, if it is known.
+	expectedCount int
 }
 
 type mergeInput struct {
@@ -43,8 +46,8 @@ type mergeInput struct {
 	cursor api.Cursor
 }
 
-func (v *View) readMerged(request *api.ReadEventsRequest) (api.EventPage, error) {
-	m := &merger{request: request, order: v.newOrder()}
+func (v *View) readMerged(request *api.ReadEventsRequest, maxBytes int) (api.EventPage, error) {
+	m := &merger{request: request, order: v.newOrder(), maxBytes: maxBytes}
 	head := m.order.End()
 	if request.Stale {
 		var err error
@@ -106,7 +109,7 @@ func (m *merger) narrowWindow(remaining window) window {
 		return remaining
 	}
 	count := min(remaining.last-remaining.after, api.Cursor(m.request.Limit))
-	m.events = make([]api.Event, 0, count)
+	m.expectedCount = int(count)
 	if m.request.Backward {
 		return window{after: remaining.last - count, last: remaining.last}
 	}
@@ -162,7 +165,7 @@ func (m *merger) locateInput(input *mergeInput) (err error) {
 }
 
 func (m *merger) isPageFull() bool {
-	return len(m.events) >= m.request.Limit || m.byteCount >= api.MaxPageBytes
+	return len(m.events) >= m.request.Limit || m.byteCount >= m.maxBytes
 }
 
 func (m *merger) fillPage() error {
@@ -195,21 +198,27 @@ func (m *merger) readChunk(input *mergeInput) (err error) {
 		maxEvents = min(maxEvents, max(2*input.chunkEvents, maxEvents/len(m.inputs), minChunkEvents))
 		input.chunkEvents = maxEvents
 	}
-	input.matches, err = input.read(maxEvents, max((api.MaxPageBytes-m.byteCount)/len(m.inputs), minChunkBytes))
+	input.matches, err = input.read(maxEvents, max((m.maxBytes-m.byteCount)/len(m.inputs), min(m.maxBytes, minChunkBytes)))
 	return err
 }
 
 // takeSpan moves the matches in the current span of input to the page.
 func (m *merger) takeSpan(input *mergeInput) {
-	for ; len(input.matches) > 0 && !m.isPageFull(); input.matches = input.matches[1:] {
-		match := &input.matches[0]
+	count := 0
+	for maxCount := min(len(input.matches), m.request.Limit-len(m.events)); count < maxCount && m.byteCount < m.maxBytes; count++ {
+		match := &input.matches[count]
 		ordinal := uint64(match.Position - input.base)
 		if !input.span.Contains(ordinal) {
-			return
+			break
 		}
-		match.Cursor = input.span.CursorOf(ordinal)
-		m.events, m.byteCount = append(m.events, *match), m.byteCount+len(match.Data)+len(match.Metadata)
+		match.Cursor, m.byteCount = input.span.CursorOf(ordinal), m.byteCount+len(match.Data)+len(match.Metadata)
 	}
+	if count == m.expectedCount && len(m.events) == 0 {
+		m.events = input.matches[:count]
+	} else {
+		m.events = append(slices.Grow(m.events, max(0, m.expectedCount-len(m.events))), input.matches[:count]...)
+	}
+	input.matches = input.matches[count:]
 }
 
 // The following methods implement heap.Interface.

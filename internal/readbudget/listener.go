@@ -1,0 +1,67 @@
+package readbudget
+
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// WrapListener returns a listener whose connections charge their reads to b.
+func (b *Budget) WrapListener(inner net.Listener) net.Listener { return listener{inner, b} }
+
+type listener struct {
+	net.Listener
+	budget *Budget
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if socket, isTCP := accepted.(*net.TCPConn); isTCP {
+		limitUnsentBytes(socket)
+	}
+	return &connection{Conn: accepted, budget: l.budget}, nil
+}
+
+// limitUnsentBytes keeps the kernel from buffering several MiB for a stalled client.
+// It does not limit the bytes in flight. It fails only for a socket that is already closed.
+func limitUnsentBytes(socket *net.TCPConn) {
+	const maxUnsentBytes = 128 << 10
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		})
+	}
+}
+
+type connection struct {
+	net.Conn
+	budget *Budget
+	// The mutex of budget guards these.
+	heldBytes int
+	isClosed  bool
+}
+
+func (c *connection) Close() error {
+	defer c.budget.releaseConnection(c)
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http deliver a refusal to a client that is still sending.
+func (c *connection) CloseWrite() error {
+	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP {
+		return socket.CloseWrite()
+	}
+	return nil
+}
+
+// connectionAddress leads from a call to its connection. An address is all that
+// both gRPC and net/http pass from a connection to a handler.
+type connectionAddress struct {
+	net.Addr
+	connection *connection
+}
+
+func (c *connection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }
