@@ -35,6 +35,8 @@ type process struct {
 	// timerDeadline is the time of the current timer; 0 if there is none.
 	timerDeadline   time.Duration
 	installCanceled bool
+	// wasUndamaged is true once the node has been in its realm without known damage.
+	wasUndamaged bool
 }
 
 func (p *process) run(action func()) {

@@ -121,8 +121,9 @@ func IsResolved(future *core.Future) bool {
 
 func (r *Realm) sendMessage(from *Node, envelope core.Envelope) {
 	if vote := envelope.Message.Raft; vote.GetType() == raftpb.MsgVote || vote.GetType() == raftpb.MsgVoteResp && !vote.GetReject() {
-		if envelope.Message.Flags.Has(wire.FlagDamaged) {
-			r.Scheduler.Failf("node %s sent %v while known damaged", from.Name, vote.GetType())
+		// A vote waits for the disk, so damage that a peer reveals meanwhile does not count.
+		if envelope.Message.Flags.Has(wire.FlagDamaged) || from.Status().Damaged && !from.process.wasUndamaged {
+			r.Scheduler.Failf("damaged voter: node %s sent %v while known damaged", from.Name, vote.GetType())
 		}
 	}
 	to, data := r.FindNode(envelope.To), wire.AppendMessage(nil, &envelope.Message)
@@ -144,8 +145,9 @@ func (r *Realm) sendMessage(from *Node, envelope core.Envelope) {
 func (r *Realm) checkStatus(node *Node) {
 	status := node.Status()
 	if status.Damaged && !node.DataLost && !node.isJoining {
-		r.Scheduler.Failf("node %s is known damaged although it lost no data", node.Name)
+		r.Scheduler.Failf("false damage flag: node %s is known damaged although it lost no data", node.Name)
 	}
+	node.process.wasUndamaged = node.process.wasUndamaged || status.Founded && !status.Damaged
 	if status.Leader == "" {
 		return
 	}
@@ -153,7 +155,7 @@ func (r *Realm) checkStatus(node *Node) {
 		r.leaderByTerm = map[uint64]string{}
 	}
 	if known := r.leaderByTerm[status.Term]; known != "" && known != status.Leader {
-		r.Scheduler.Failf("term %d has the leaders %s and %s", status.Term, known, status.Leader)
+		r.Scheduler.Failf("one leader: term %d has the leaders %s and %s", status.Term, known, status.Leader)
 	}
 	r.leaderByTerm[status.Term] = status.Leader
 }

@@ -4,7 +4,8 @@
 // A Scheduler orders events in virtual time. A Network delays, drops and
 // duplicates messages. A Node drives a consensus core, its WAL and any state
 // machine as the production driver does. A Realm groups nodes, and Faults injects
-// random failures into it.
+// random failures into it. The tests here run consensus alone, and those of package
+// system run whole nodes.
 package simulation
 
 import (

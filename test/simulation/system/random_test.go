@@ -121,6 +121,13 @@ func (f *fleet) requireProgressOfMajorities() {
 	for _, r := range f.realms {
 		r.requireAppend(simulation.SmallMessageBytes)
 		r.requireReplay(recoveryTimeout, f.mapEnds(r.findVisibleEnd), majorities[r]...)
+		if slices.ContainsFunc(simulation.ExcludeNodes(r.Nodes, majorities[r]...), (*simulation.Node).IsRunning) {
+			// The leader may be in the minority, and cut off from a repaired node.
+			continue
+		}
+		for _, node := range majorities[r] {
+			r.requireReplay(recoveryTimeout, f.mapEnds(r.findVisibleEnd), node)
+		}
 	}
 }
 

@@ -181,10 +181,20 @@ func (r *realm) observeWatermarks(view *machine.View) {
 		if position > h.end() || !h.eventAt(position).EndsAppend {
 			f.Failf("atomicity: the watermark %d of realm %s in realm %s does not end an append", position, origin.Realm, r.name)
 		}
-		if f.DrawBool(0.03) {
+		if f.DrawBool(0.03) || !r.isReportedByMajority(origin) {
 			r.checkWatermarkDurability(origin)
 		}
 	}
+}
+
+func (r *realm) isReportedByMajority(origin machine.Origin) bool {
+	holderCount := 0
+	for _, s := range r.servers {
+		if report := s.shipper.view.Local.FindMirror(origin.Realm); report != nil && report.Durable.Position >= origin.Watermark.Position {
+			holderCount++
+		}
+	}
+	return holderCount > len(r.Nodes)/2
 }
 
 // checkWatermarkDurability opens the mirrors as a power loss would leave them. A
