@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/kolvana/realmlog/api"
@@ -42,6 +43,7 @@ func newNode(address string, dialer dialer, isEndpoint bool) (*node, error) {
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wire.Codec{}), grpc.MaxCallRecvMsgSize(wire.MaxResponseBytes)),
 		grpc.WithStaticStreamWindowSize(receiveWindowBytes),
 		grpc.WithStaticConnWindowSize(receiveWindowBytes),
+		experimental.WithBufferPool(wire.BufferPool{}),
 		grpc.WithReadBufferSize(128<<10),
 		grpc.WithWriteBufferSize(maxBatchBytes),
 		grpc.WithDisableRetry(),

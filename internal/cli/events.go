@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/eventjson"
 )
 
@@ -70,7 +71,7 @@ func (p *eventPrinter) printPage(events []api.Event, mirror *api.MirrorStatus) (
 			return append(eventjson.AppendEventLine(buffer, event), '\n')
 		}
 	}
-	return events, eventjson.EncodeEvents(events, encode).WriteAndRelease(p.command.OutOrStdout())
+	return events, event.EncodePage(events, encode).WriteAndRelease(p.command.OutOrStdout())
 }
 
 func (p *eventPrinter) hasReachedLimit() bool { return p.limit > 0 && p.printedCount == p.limit }

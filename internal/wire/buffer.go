@@ -7,18 +7,21 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/kolvana/realmlog/internal/bufferpool"
+	"github.com/kolvana/realmlog/internal/event"
 )
 
-// sharedPool is package bufferpool as a mem.BufferPool.
-type sharedPool struct{}
+// BufferPool is package bufferpool as a mem.BufferPool.
+type BufferPool struct{}
 
-func (sharedPool) Get(length int) *[]byte { return bufferpool.Get(length) }
+// Get implements mem.BufferPool.
+func (BufferPool) Get(length int) *[]byte { return bufferpool.Get(length) }
 
-func (sharedPool) Put(buffer *[]byte) { bufferpool.Put(buffer) }
+// Put implements mem.BufferPool.
+func (BufferPool) Put(buffer *[]byte) { bufferpool.Put(buffer) }
 
 // trackingPool is the pool of one buffer.
 type trackingPool struct {
-	sharedPool
+	BufferPool
 	onFree  func()
 	cleanup runtime.Cleanup
 }
@@ -29,12 +32,16 @@ func (p *trackingPool) Put(buffer *[]byte) {
 	p.onFree()
 }
 
-// NewTrackedBuffer takes over data, which is from package bufferpool, and calls onFree once gRPC has written or dropped it.
-func NewTrackedBuffer(data *[]byte, onFree func()) mem.Buffer {
+// NewTrackedBuffers takes over chunks, of which there is at least one, and calls
+// onFree once gRPC has written or dropped the last.
+func NewTrackedBuffers(chunks event.Chunks, onFree func()) (buffers mem.BufferSlice) {
+	for _, chunk := range chunks[:len(chunks)-1] {
+		buffers = append(buffers, mem.NewBuffer(chunk, BufferPool{}))
+	}
 	pool := &trackingPool{onFree: onFree}
 	// gRPC does not free a message that is queued just after its stream was reset.
 	pool.cleanup = runtime.AddCleanup(pool, func(onFree func()) { onFree() }, onFree)
-	return mem.NewBuffer(data, pool)
+	return append(buffers, mem.NewBuffer(chunks[len(chunks)-1], pool))
 }
 
 // joinBuffers is data.Materialize without clearing the result first.

@@ -22,8 +22,7 @@ type Encoded []byte
 // slices of a decoded message share one allocation that is never reused.
 type Codec struct{}
 
-// FastMarshaler is a message with generated encoding methods.
-type FastMarshaler interface {
+type fastMarshaler interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
@@ -36,14 +35,14 @@ type fastUnmarshaler interface {
 func (Codec) Name() string { return proto.Name }
 
 // Marshal implements encoding.CodecV2. The result does not refer to message, unless
-// that is a mem.Buffer with an encoded message, whose reference passes to gRPC.
+// that is a mem.BufferSlice with an encoded message, whose references pass to gRPC.
 func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 	switch message := message.(type) {
-	case mem.Buffer:
-		return mem.BufferSlice{message}, nil
+	case mem.BufferSlice:
+		return message, nil
 	case Encoded:
-		return mem.BufferSlice{mem.Copy(message, sharedPool{})}, nil
-	case FastMarshaler:
+		return mem.BufferSlice{mem.Copy(message, BufferPool{})}, nil
+	case fastMarshaler:
 		buffer := allocateBuffer(message.SizeVT())
 		_, err := message.MarshalToSizedBufferVT(buffer.ReadOnlyData())
 		return mem.BufferSlice{buffer}, err
@@ -56,7 +55,7 @@ func allocateBuffer(size int) mem.Buffer {
 	if mem.IsBelowBufferPoolingThreshold(size) {
 		return make(mem.SliceBuffer, size)
 	}
-	return mem.NewBuffer(sharedPool{}.Get(size), sharedPool{})
+	return mem.NewBuffer(BufferPool{}.Get(size), BufferPool{})
 }
 
 // Unmarshal implements encoding.CodecV2.

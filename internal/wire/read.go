@@ -1,10 +1,15 @@
 package wire
 
 import (
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/bufferpool"
+	"github.com/kolvana/realmlog/internal/event"
 )
 
 // ToReadStreamRequest converts request.
@@ -61,11 +66,9 @@ func fromTimeBound(microseconds *int64) time.Time {
 	return time.UnixMicro(*microseconds).UTC()
 }
 
-// ToStreamPage stores page in message, reusing its nested messages, and returns message.
-func ToStreamPage(page api.StreamPage, message *pb.StreamPage) *pb.StreamPage {
-	message.Events, message.Mirror = toEvents(page.Events, message.Events), toMirror(page.Mirror)
-	message.LastVersion, message.Sealed = int64(page.LastVersion), page.Sealed
-	return message
+// EncodeStreamPage returns page as a StreamPage in wire format.
+func EncodeStreamPage(page api.StreamPage) event.Chunks {
+	return encodePage(page.Events, &pb.StreamPage{LastVersion: int64(page.LastVersion), Sealed: page.Sealed, Mirror: toMirror(page.Mirror)})
 }
 
 // FromStreamPage converts message and takes its payloads.
@@ -73,11 +76,9 @@ func FromStreamPage(message *pb.StreamPage) api.StreamPage {
 	return api.StreamPage{Events: takeEvents(message.Events), LastVersion: api.Version(message.LastVersion), Sealed: message.Sealed, Mirror: fromMirror(message.Mirror)}
 }
 
-// ToEventPage stores page in message, reusing its nested messages, and returns message.
-func ToEventPage(page api.EventPage, message *pb.EventPage) *pb.EventPage {
-	message.Events, message.Mirror = toEvents(page.Events, message.Events), toMirror(page.Mirror)
-	message.Cursor, message.End = uint64(page.Cursor), page.End
-	return message
+// EncodeEventPage returns page as an EventPage in wire format.
+func EncodeEventPage(page api.EventPage) event.Chunks {
+	return encodePage(page.Events, &pb.EventPage{Cursor: uint64(page.Cursor), End: page.End, Mirror: toMirror(page.Mirror)})
 }
 
 // FromEventPage converts message and takes its payloads.
@@ -85,19 +86,39 @@ func FromEventPage(message *pb.EventPage) api.EventPage {
 	return api.EventPage{Events: takeEvents(message.Events), Cursor: api.Cursor(message.Cursor), End: message.End, Mirror: fromMirror(message.Mirror)}
 }
 
-func toEvents(events []api.Event, scratch []*pb.Event) []*pb.Event {
-	for _, unused := range scratch[min(len(events), len(scratch)):] {
-		unused.Reset()
+// encodePage relies on protobuf merging concatenated messages. The parameter summary has the fields other than events.
+func encodePage(events []api.Event, summary fastMarshaler) event.Chunks {
+	chunks := event.EncodePage(events, appendEventField)
+	if len(chunks) == 0 {
+		chunks = append(chunks, bufferpool.Get(0))
 	}
-	messages := resizeMessages(scratch, len(events))
-	for index, message := range messages {
-		event := &events[index]
-		message.Id, message.Type, message.Data, message.Metadata = event.ID, event.Type, event.Data, event.Metadata
-		message.Binary, message.Seal, message.EndsAppend = event.Binary, event.Seal, event.EndsAppend
-		message.Stream, message.Version, message.Position = event.Stream, int64(event.Version), uint64(event.Position)
-		message.Cursor, message.TimeUnixMicros = uint64(event.Cursor), event.Time.UnixMicro()
+	last := chunks[len(chunks)-1]
+	*last = appendMessage(*last, summary.SizeVT(), summary.MarshalToSizedBufferVT)
+	return chunks
+}
+
+// eventsField is the number of the field events in both kinds of page.
+const eventsField = 1
+
+func appendEventField(buffer []byte, event *api.Event) []byte {
+	message := pb.Event{
+		Id: event.ID, Type: event.Type, Data: event.Data, Metadata: event.Metadata,
+		Binary: event.Binary, Seal: event.Seal, EndsAppend: event.EndsAppend,
+		Stream: event.Stream, Version: int64(event.Version), Position: uint64(event.Position),
+		Cursor: uint64(event.Cursor), TimeUnixMicros: event.Time.UnixMicro(),
 	}
-	return messages
+	size := message.SizeVT()
+	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, eventsField, protowire.BytesType), uint64(size))
+	return appendMessage(buffer, size, message.MarshalToSizedBufferVT)
+}
+
+func appendMessage(buffer []byte, size int, marshal func([]byte) (int, error)) []byte {
+	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
+	if _, err := marshal(buffer[len(buffer)-size:]); err != nil {
+		// The generated code has no failure case for these messages.
+		panic(err)
+	}
+	return buffer
 }
 
 // takeEvents clears the payloads of messages, so that reused messages do not retain old pages.
@@ -131,13 +152,13 @@ func fromMirror(message *pb.MirrorStatus) *api.MirrorStatus {
 	return new(FromMessage[api.MirrorStatus](message))
 }
 
-// ToStreamList converts list.
-func ToStreamList(list api.StreamList) *pb.StreamList {
+// EncodeStreamList returns list as a StreamList in wire format.
+func EncodeStreamList(list api.StreamList) event.Chunks {
 	messages := resizeMessages[pb.StreamInfo](nil, len(list.Streams))
 	for index, info := range list.Streams {
 		messages[index].Stream, messages[index].LastVersion, messages[index].Sealed = info.Stream, int64(info.LastVersion), info.Sealed
 	}
-	return &pb.StreamList{Streams: messages, End: list.End}
+	return encodePage(nil, &pb.StreamList{Streams: messages, End: list.End})
 }
 
 // FromStreamList converts message.

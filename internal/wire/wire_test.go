@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/event"
 )
 
 // populateValue gives every part of value a non-zero value, distinct unless it is a bool.
@@ -83,10 +85,31 @@ func requireRoundTrip[Value any, Message proto.Message](t *testing.T, encode fun
 func TestEveryFieldOfReadsAndErrorsIsTransmitted(t *testing.T) {
 	requireRoundTrip(t, ToReadStreamRequest, FromReadStreamRequest)
 	requireRoundTrip(t, ToReadEventsRequest, FromReadEventsRequest)
-	requireRoundTrip(t, ToStreamList, FromStreamList)
 	requireRoundTrip(t, ToError, FromError)
-	requireRoundTrip(t, func(page api.StreamPage) *pb.StreamPage { return ToStreamPage(page, &pb.StreamPage{}) }, FromStreamPage)
-	requireRoundTrip(t, func(page api.EventPage) *pb.EventPage { return ToEventPage(page, &pb.EventPage{}) }, FromEventPage)
+	requireEncodedRoundTrip(t, newPopulated[api.StreamList](), EncodeStreamList, FromStreamList)
+	requireEncodedRoundTrip(t, newPopulated[api.StreamPage](), EncodeStreamPage, FromStreamPage)
+	requireEncodedRoundTrip(t, newPopulated[api.EventPage](), EncodeEventPage, FromEventPage)
+}
+
+// requireEncodedRoundTrip decodes with the standard protobuf runtime, as a client in another language would.
+func requireEncodedRoundTrip[Value, Message any](t *testing.T, value Value, encode func(Value) event.Chunks, decode func(*Message) Value) {
+	freeCount := 0
+	buffers, message := NewTrackedBuffers(encode(value), func() { freeCount++ }), new(Message)
+	require.NoError(t, proto.Unmarshal(buffers.Materialize(), any(message).(proto.Message)))
+	require.Zero(t, freeCount)
+	buffers.Free()
+	require.Equal(t, 1, freeCount)
+	require.Equal(t, value, decode(message))
+}
+
+func TestPagesOfNoneToManyChunksKeepTheirEventsInOrder(t *testing.T) {
+	for _, eventCount := range []int{3000, 1, 0} {
+		page := api.EventPage{Events: slices.Repeat([]api.Event{newPopulated[api.Event]()}, eventCount), Cursor: api.Cursor(eventCount)}
+		for index := range page.Events {
+			page.Events[index].Data = slices.Repeat([]byte{byte(index)}, max(index, api.MaxEventBytes>>index))
+		}
+		requireEncodedRoundTrip(t, page, EncodeEventPage, FromEventPage)
+	}
 }
 
 func TestReusedAppendMessagesKeepNothingOfEarlierRequests(t *testing.T) {

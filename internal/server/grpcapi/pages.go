@@ -3,7 +3,7 @@ package grpcapi
 import (
 	"context"
 	"iter"
-	"sync"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -11,8 +11,9 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/bufferpool"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/readbudget"
+	"github.com/kolvana/realmlog/internal/server/service"
 	"github.com/kolvana/realmlog/internal/wire"
 )
 
@@ -21,20 +22,47 @@ func startReadCall(ctx context.Context) (_ context.Context, endCall func()) {
 	return readbudget.StartCall(ctx, client.LocalAddr)
 }
 
-// chargeUnaryRead encodes a page itself, because gRPC keeps the response after the handler has returned.
-func chargeUnaryRead(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	switch info.FullMethod {
-	case pb.Store_ReadStream_FullMethodName, pb.Store_ReadEvents_FullMethodName, pb.Store_ListStreams_FullMethodName:
-	default:
-		return handle(ctx, request)
+// describeStoreService returns the Store service with its unary reads. The generated
+// handlers can return only a message, whose encoded copy gRPC would keep outside the read budget.
+func describeStoreService(backend service.Backend) *grpc.ServiceDesc {
+	reads := map[string]grpc.MethodHandler{
+		"ReadStream":  newReadHandler(wire.FromReadStreamRequest, backend.ReadStream, encodeStreamPage),
+		"ReadEvents":  newReadHandler(wire.FromReadEventsRequest, backend.ReadEvents, encodeEventPage),
+		"ListStreams": newReadHandler(fromListStreamsRequest, backend.ListStreams, wire.EncodeStreamList),
 	}
-	ctx, endCall := startReadCall(ctx)
-	defer endCall()
-	response, err := handle(ctx, request)
-	if err != nil {
-		return nil, err
+	description := pb.Store_ServiceDesc
+	description.Methods = slices.Clone(description.Methods)
+	for index, method := range description.Methods {
+		if handler, isRead := reads[method.MethodName]; isRead {
+			description.Methods[index].Handler = handler
+		}
 	}
-	return encodePage(ctx, response.(wire.FastMarshaler))
+	return &description
+}
+
+func newReadHandler[Message, Request, Page any](
+	convert func(*Message) Request, read func(context.Context, Request) (Page, error), encode func(Page) event.Chunks,
+) grpc.MethodHandler {
+	handle := func(ctx context.Context, message any) (any, error) {
+		ctx, endCall := startReadCall(ctx)
+		defer endCall()
+		page, err := read(ctx, convert(message.(*Message)))
+		if err != nil {
+			return nil, wire.ToStatusError(err)
+		}
+		return holdChunks(ctx, encode(page)), nil
+	}
+	return func(server any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
+		message := new(Message)
+		if err := decode(message); err != nil {
+			return nil, err
+		}
+		if intercept == nil {
+			return handle(ctx, message)
+		}
+		method, _ := grpc.Method(ctx)
+		return intercept(ctx, message, &grpc.UnaryServerInfo{Server: server, FullMethod: method}, handle)
+	}
 }
 
 // chargeStreamingRead applies to the server-streaming calls of every service.
@@ -54,54 +82,29 @@ type chargedStream struct {
 
 func (s chargedStream) Context() context.Context { return s.ctx }
 
-// encodePage returns message in a buffer that counts against the read budget until it is freed.
-func encodePage(ctx context.Context, message wire.FastMarshaler) (mem.Buffer, error) {
-	data := bufferpool.Get(message.SizeVT())
-	if _, err := message.MarshalToSizedBufferVT(*data); err != nil {
-		return nil, err
-	}
-	return wire.NewTrackedBuffer(data, readbudget.HoldEncodedPage(ctx, cap(*data))), nil
+// holdChunks returns a message that counts against the read budget until gRPC frees it.
+func holdChunks(ctx context.Context, chunks event.Chunks) mem.BufferSlice {
+	return wire.NewTrackedBuffers(chunks, readbudget.HoldEncodedPage(ctx, chunks.CountBytes()))
 }
 
-// Messages are pooled, so that an idle subscription has none.
-var (
-	eventPages  = sync.Pool{New: func() any { return new(pb.EventPage) }}
-	streamPages = sync.Pool{New: func() any { return new(pb.StreamPage) }}
-)
-
-func encodeEventPage(ctx context.Context, page api.EventPage) (mem.Buffer, error) {
-	message := wire.ToEventPage(page, eventPages.Get().(*pb.EventPage))
-	defer eventPages.Put(message)
-	defer releaseEvents(page.Events, message.Events)
-	return encodePage(ctx, message)
+// encodeEventPage clears the events of page, so that a stalled call does not retain their blocks.
+func encodeEventPage(page api.EventPage) event.Chunks {
+	defer clear(page.Events)
+	return wire.EncodeEventPage(page)
 }
 
-func encodeStreamPage(ctx context.Context, page api.StreamPage) (mem.Buffer, error) {
-	message := wire.ToStreamPage(page, streamPages.Get().(*pb.StreamPage))
-	defer streamPages.Put(message)
-	defer releaseEvents(page.Events, message.Events)
-	return encodePage(ctx, message)
-}
-
-// releaseEvents removes the references to the blocks from which events were read.
-func releaseEvents(events []api.Event, messages []*pb.Event) {
-	clear(events)
-	for _, message := range messages {
-		message.Stream, message.Id, message.Type, message.Data, message.Metadata = "", "", "", nil, nil
-	}
+func encodeStreamPage(page api.StreamPage) event.Chunks {
+	defer clear(page.Events)
+	return wire.EncodeStreamPage(page)
 }
 
 // sendPages blocks while the client does not read. gRPC queues messages until they exceed 64 KiB.
-func sendPages[Page any](stream grpc.ServerStream, pages iter.Seq2[Page, error], encode func(context.Context, Page) (mem.Buffer, error)) error {
+func sendPages[Page any](stream grpc.ServerStream, pages iter.Seq2[Page, error], encode func(Page) event.Chunks) error {
 	for page, err := range pages {
 		if err != nil {
 			return wire.ToStatusError(api.AsError(err, api.CodeUnavailable))
 		}
-		encoded, err := encode(stream.Context(), page)
-		if err != nil {
-			return err
-		}
-		if err := stream.SendMsg(encoded); err != nil {
+		if err := stream.SendMsg(holdChunks(stream.Context(), encode(page))); err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,6 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		grpc.ForceServerCodecV2(wire.Codec{}),
 		grpc.MaxRecvMsgSize(wire.MaxRequestBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.ChainUnaryInterceptor(chargeUnaryRead),
 		grpc.ChainStreamInterceptor(chargeStreamingRead),
 		grpc.StaticStreamWindowSize(receiveWindowBytes),
 		grpc.StaticConnWindowSize(receiveWindowBytes),
@@ -45,7 +44,7 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: time.Minute}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 4 * time.Second, PermitWithoutStream: true}),
 	}, options...)...)
-	pb.RegisterStoreServer(server, storeServer{backend: config.Backend})
+	server.RegisterService(describeStoreService(config.Backend), storeServer{backend: config.Backend})
 	pb.RegisterAdminServer(server, adminServer{admin: config.Backend})
 	if config.Maintenance != nil {
 		pb.RegisterMaintenanceServer(server, maintenanceServer{maintenance: config.Maintenance})

@@ -9,6 +9,7 @@ import (
 	"github.com/kolvana/realmlog/internal/wire"
 )
 
+// storeServer has the methods that describeStoreService does not replace.
 type storeServer struct {
 	pb.UnimplementedStoreServer
 	backend service.Backend
@@ -27,16 +28,6 @@ func (s storeServer) AppendStream(stream pb.Store_AppendStreamServer) error {
 	return newAppendStream(stream, s.backend).run()
 }
 
-func (s storeServer) ReadStream(ctx context.Context, request *pb.ReadStreamRequest) (*pb.StreamPage, error) {
-	page, err := s.backend.ReadStream(ctx, wire.FromReadStreamRequest(request))
-	return wire.ToStreamPage(page, &pb.StreamPage{}), wire.ToStatusError(err)
-}
-
-func (s storeServer) ReadEvents(ctx context.Context, request *pb.ReadEventsRequest) (*pb.EventPage, error) {
-	page, err := s.backend.ReadEvents(ctx, wire.FromReadEventsRequest(request))
-	return wire.ToEventPage(page, &pb.EventPage{}), wire.ToStatusError(err)
-}
-
 func (s storeServer) SubscribeStream(request *pb.ReadStreamRequest, stream pb.Store_SubscribeStreamServer) error {
 	return sendPages(stream, service.ReadStreamPages(stream.Context(), s.backend, wire.FromReadStreamRequest(request)), encodeStreamPage)
 }
@@ -45,9 +36,8 @@ func (s storeServer) SubscribeEvents(request *pb.ReadEventsRequest, stream pb.St
 	return sendPages(stream, service.ReplayPages(stream.Context(), s.backend, wire.FromReadEventsRequest(request)), encodeEventPage)
 }
 
-func (s storeServer) ListStreams(ctx context.Context, request *pb.ListStreamsRequest) (*pb.StreamList, error) {
-	list, err := s.backend.ListStreams(ctx, api.ListStreamsRequest{Prefix: request.Prefix, After: request.After, Limit: int(request.Limit), Stale: request.Stale})
-	return wire.ToStreamList(list), wire.ToStatusError(err)
+func fromListStreamsRequest(request *pb.ListStreamsRequest) api.ListStreamsRequest {
+	return api.ListStreamsRequest{Prefix: request.Prefix, After: request.After, Limit: int(request.Limit), Stale: request.Stale}
 }
 
 func (s storeServer) GetStatus(ctx context.Context, request *pb.StatusRequest) (*pb.Status, error) {

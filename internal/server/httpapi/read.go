@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/eventjson"
 	"github.com/kolvana/realmlog/internal/readbudget"
 )
@@ -95,8 +96,8 @@ func chargeReads(handle handlerFunc) handlerFunc {
 }
 
 // encodePage clears events and returns their text, which counts against the read budget until release is called.
-func encodePage(ctx context.Context, events []api.Event, encode eventjson.EncodeFunc) (_ eventjson.Text, release func()) {
-	text := eventjson.EncodeEvents(events, encode)
+func encodePage(ctx context.Context, events []api.Event, encode event.EncodeFunc) (_ event.Chunks, release func()) {
+	text := event.EncodePage(events, encode)
 	clear(events)
 	return text, readbudget.HoldEncodedPage(ctx, text.CountBytes())
 }

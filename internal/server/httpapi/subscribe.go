@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/eventjson"
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/server/service"
@@ -119,7 +120,7 @@ func (s *eventStream) send(write func(io.Writer) error) bool {
 	return write(deadlineWriter{s.writer}) == nil && http.NewResponseController(s.writer).Flush() == nil
 }
 
-func (s *eventStream) sendEvents(ctx context.Context, events []api.Event, encode eventjson.EncodeFunc) bool {
+func (s *eventStream) sendEvents(ctx context.Context, events []api.Event, encode event.EncodeFunc) bool {
 	text, release := encodePage(ctx, events, encode)
 	defer release()
 	return s.send(text.WriteAndRelease)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/google/uuid"
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/streams"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kolvana/realmlog/api"
@@ -65,11 +66,11 @@ func (r *readCall) sendEvents(page []api.Event) error {
 	r.remainingCount -= count
 	data, ends := r.encodeEvents(page[:count])
 	clear(page)
-	responses := wire.NewTrackedBuffer(data, readbudget.HoldEncodedPage(r.ctx, cap(*data)))
+	responses := wire.NewTrackedBuffers(event.Chunks{data}, readbudget.HoldEncodedPage(r.ctx, cap(*data)))
 	defer responses.Free()
 	start := 0
 	for _, end := range ends {
-		if err := r.call.SendMsg(responses.Slice(start, end)); err != nil {
+		if err := r.call.SendMsg(mem.BufferSlice{responses[0].Slice(start, end)}); err != nil {
 			return err
 		}
 		start = end

@@ -124,6 +124,8 @@ func (d *sectionDecoder) decodeSection(input section, column Columns, count int)
 		return err
 	}
 	reader := codec.NewReader(plain)
+	// Each section overwrites the decompressed bytes of the previous one, and Payloads is the last.
+	d.text.borrowsInput = column == Payloads
 	switch column {
 	case Headers:
 		copy(d.flags[:], reader.Raw(count))

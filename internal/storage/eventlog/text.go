@@ -140,6 +140,8 @@ type textColumn struct {
 type textDecoder struct {
 	templateDecoder
 	arena []byte
+	// borrowsInput lets plain values refer to the input, which must then stay valid as long as they do.
+	borrowsInput bool
 }
 
 func (d *textDecoder) reset() { d.arena = d.arena[:0] }
@@ -191,7 +193,9 @@ func (d *textDecoder) readPlain(reader *codec.Reader, column textColumn) {
 		lengths[index] = reader.Count()
 	}
 	for index := range column.values {
-		if value := reader.Raw(lengths[index]); column.selected.includes(index) {
+		if value := reader.Raw(lengths[index]); d.borrowsInput {
+			column.values[index] = value
+		} else if column.selected.includes(index) {
 			column.values[index] = d.extendArena(append(d.arena, value...))
 		}
 	}
