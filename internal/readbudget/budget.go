@@ -19,10 +19,11 @@ const DefaultCapacity = 256 << 20
 const (
 	// stallTimeout is the age from which an unsent page may be evicted.
 	stallTimeout = time.Second
-	// livePagesPerSecond and livePageBurst limit the pages of all subscriptions
-	// that are at the head. Beyond them, pages get longer instead of more frequent.
+	// livePagesPerSecond and livePageBurst limit the reads that wait for new
+	// events. Beyond them, pages get longer instead of more frequent.
 	livePagesPerSecond = 25_000
 	livePageBurst      = 2_000
+	maxLivePageDelay   = time.Second
 )
 
 // Budget accounts for each page from before it is read until it is written to a socket.

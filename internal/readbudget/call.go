@@ -119,11 +119,18 @@ func HoldEncodedPage(ctx context.Context, byteCount int) (release func()) {
 	return func() { c.owner.budget.replaceHold(encoded, nil, 0) }
 }
 
-// PaceLivePage delays a subscription at the head while the node exceeds livePagesPerSecond.
+// PaceLivePage delays a read that waits for new events while the node exceeds livePagesPerSecond.
 func PaceLivePage(ctx context.Context) {
-	if c := findCall(ctx); c != nil {
-		if delay := c.owner.budget.livePages.Reserve().Delay(); delay > 0 {
-			_ = notify.Sleep(ctx, delay)
-		}
+	c := findCall(ctx)
+	if c == nil {
+		return
+	}
+	// Without this check, canceled reads could increase the delay without a bound.
+	delay := maxLivePageDelay
+	if limiter := c.owner.budget.livePages; -limiter.Tokens() < livePagesPerSecond*delay.Seconds() {
+		delay = limiter.Reserve().Delay()
+	}
+	if delay > 0 {
+		_ = notify.Sleep(ctx, delay)
 	}
 }

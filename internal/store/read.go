@@ -116,6 +116,9 @@ func (s *Store) readOnce(ctx context.Context, isStale bool, read func(*machine.V
 
 // runRead returns nil or an *api.Error.
 func (s *Store) runRead(ctx context.Context, plan readPlan, attempt readAttempt) error {
+	if plan.interval > 0 {
+		readbudget.PaceLivePage(ctx)
+	}
 	err := s.admitRead(ctx, plan.isStale)
 	if err == nil && plan.minPosition > 0 {
 		err = s.waitForPosition(ctx, plan)

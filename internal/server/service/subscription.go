@@ -55,9 +55,9 @@ type subscription struct {
 	failingSince time.Time
 	// confirmedAt is when a linearizable read last reached the head.
 	confirmedAt time.Time
-	// eventCount, isInHistory and isLive describe the latest page. After an error neither flag is set.
-	eventCount          int
-	isInHistory, isLive bool
+	// eventCount and isInHistory describe the latest page.
+	eventCount  int
+	isInHistory bool
 }
 
 func (s *subscription) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (page api.EventPage, err error) {
@@ -87,9 +87,6 @@ func (s *subscription) ReadStream(ctx context.Context, request api.ReadStreamReq
 }
 
 func (s *subscription) readPage(ctx context.Context, waits, isStale bool, read func(ctx context.Context, isStale bool) error) error {
-	if waits && s.isLive {
-		readbudget.PaceLivePage(ctx)
-	}
 	if deadline := s.confirmedAt.Add(majorityCheckInterval); waits && time.Now().Before(deadline) {
 		confirmed, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
@@ -110,8 +107,8 @@ func (s *subscription) selectLimit(requested int) int {
 }
 
 func (s *subscription) recordPage(eventCount int, isAtHead, isStale bool, err error) {
-	s.eventCount, s.isLive = eventCount, isAtHead && err == nil
-	if s.isLive && !isStale {
+	s.eventCount = eventCount
+	if err == nil && isAtHead && !isStale {
 		s.confirmedAt = time.Now()
 	}
 	switch {
