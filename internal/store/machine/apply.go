@@ -115,14 +115,16 @@ func (b *batch) evaluateEntry(entry *core.Entry) error {
 		}
 		b.addEvent(newIncarnationEvent(b.realm, Incarnation{ID: entry.RealmID}, 0, b.entryTime))
 	}
+	var decoded [][]api.StreamAppend
 	for index, command := range entry.Commands {
-		if index%lookaheadCommandCount == 0 {
-			if err := b.lookahead.load(entry.Commands[index:min(index+lookaheadCommandCount, len(entry.Commands))], b.own, b.storedEnd); err != nil {
+		if len(decoded) == 0 {
+			count, err := b.lookahead.load(entry.Commands[index:], b.own, b.storedEnd)
+			if err != nil {
 				return err
 			}
-			b.lookups = b.lookahead.lookups
+			decoded, b.lookups = b.lookahead.appends[:count], b.lookahead.lookups
 		}
-		b.appends = b.lookahead.appends[index%lookaheadCommandCount]
+		b.appends, decoded = decoded[0], decoded[1:]
 		var result outcome
 		if entry.Proposals != nil {
 			result.proposal, _ = entry.Proposals[index].(*Proposal)

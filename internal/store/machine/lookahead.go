@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// lookaheadCommandCount is the count of commands whose index lookups are done together.
-	lookaheadCommandCount = 32
+	// lookaheadCount is the count of commands or lookups that fills a lookahead.
+	lookaheadCount = 32
+	// prefetchDistance is the count of commands by which prefetching leads decoding.
+	prefetchDistance = 8
 	// prefetchedCommandBytes covers a typical command.
 	prefetchedCommandBytes = 512
 )
@@ -19,7 +21,7 @@ const (
 // lookahead holds consecutive commands of an entry in decoded form, with the results of their index lookups.
 type lookahead struct {
 	// appends is parallel to the commands. It is empty for a command of another kind.
-	appends [lookaheadCommandCount][]api.StreamAppend
+	appends [lookaheadCount][]api.StreamAppend
 	// lookups has countLookups items for each part of each append.
 	lookups []storage.Lookup
 	// usedCount is the count of leading appends that may refer to commands.
@@ -29,25 +31,26 @@ type lookahead struct {
 // countLookups returns one for each event of part, or one for a condition.
 func countLookups(part *api.StreamAppend) int { return max(1, len(part.Events)) }
 
-// load decodes up to lookaheadCommandCount commands and looks up their streams and IDs in log as of position limit.
-func (l *lookahead) load(commands [][]byte, log *storage.Log, limit api.Position) (err error) {
-	for _, command := range commands {
-		memory.PrefetchBytes(command, prefetchedCommandBytes)
-	}
-	clear(l.lookups)
-	l.lookups, l.usedCount = l.lookups[:0], max(l.usedCount, len(commands))
-	for index, command := range commands {
-		if len(command) == 0 || command[0] != commandAppend {
-			l.appends[index] = nil
-		} else if l.appends[index], err = event.DecodeAppends(command[1:], l.appends[index]); err != nil {
-			return err
+// load decodes a non-empty prefix of commands, looks up their streams and IDs in
+// log as of position limit, and returns their count.
+func (l *lookahead) load(commands [][]byte, log *storage.Log, limit api.Position) (count int, err error) {
+	l.lookups = slices.Delete(l.lookups, 0, len(l.lookups))
+	for ; count < min(len(commands), lookaheadCount) && len(l.lookups) < lookaheadCount; count++ {
+		if count+prefetchDistance < len(commands) {
+			memory.PrefetchBytes(commands[count+prefetchDistance], prefetchedCommandBytes)
 		}
-		for partIndex := range l.appends[index] {
-			l.addLookups(&l.appends[index][partIndex], log)
+		l.usedCount = max(l.usedCount, count+1)
+		if command := commands[count]; len(command) == 0 || command[0] != commandAppend {
+			l.appends[count] = nil
+		} else if l.appends[count], err = event.DecodeAppends(command[1:], l.appends[count]); err != nil {
+			return 0, err
+		}
+		for partIndex := range l.appends[count] {
+			l.addLookups(&l.appends[count][partIndex], log)
 		}
 	}
 	log.LookUp(l.lookups, limit)
-	return nil
+	return count, nil
 }
 
 func (l *lookahead) addLookups(part *api.StreamAppend, log *storage.Log) {
