@@ -10,9 +10,10 @@ import (
 const (
 	fileSuffix = ".wal"
 	// freeSuffix marks a file that is not part of the log.
-	freeSuffix     = ".free"
-	maxFreeFiles   = 8
-	zeroChunkBytes = 256 << 10
+	freeSuffix = ".free"
+	// maxFreeFiles exceeds what one checkpoint releases, so that a busy log zeroes no further files.
+	maxFreeFiles   = 16
+	zeroChunkBytes = 128 << 10
 )
 
 func (l *Log) formatPath(number uint64, suffix string) string {
@@ -23,7 +24,14 @@ func (l *Log) formatPath(number uint64, suffix string) string {
 func (l *Log) NeedsPrepare() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.next == nil && l.halfFull
+	return l.next == nil && l.usedBytes > l.current.size/2
+}
+
+// isNextFileUrgent reports whether Write waits for the next file or soon will.
+func (l *Log) isNextFileUrgent() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.current == nil || l.usedBytes > l.current.size*3/4
 }
 
 func (l *Log) openFiles() (current, next *openFile) {
@@ -61,7 +69,7 @@ func (l *Log) createFile(number uint64, size int64) (_ *openFile, err error) {
 	if file.File, err = open(path); err != nil {
 		return nil, err
 	}
-	if err = file.initialize(); err == nil {
+	if err = file.initialize(l.isNextFileUrgent); err == nil {
 		err = l.fs.Rename(path, l.formatPath(number, fileSuffix))
 	}
 	if err == nil {
@@ -73,13 +81,21 @@ func (l *Log) createFile(number uint64, size int64) (_ *openFile, err error) {
 	return file, nil
 }
 
-func (f *openFile) initialize() error {
+// initialize syncs each chunk of zeroes until isUrgent returns true. A sync of
+// the whole file would delay those of the records by many milliseconds.
+func (f *openFile) initialize(isUrgent func() bool) error {
 	offset, err := f.Size()
 	if err != nil {
 		return err
 	}
 	for zeroes := make([]byte, min(zeroChunkBytes, f.size)); offset < f.size; offset += zeroChunkBytes {
 		if _, err := f.WriteAt(zeroes[:min(zeroChunkBytes, f.size-offset)], offset); err != nil {
+			return err
+		}
+		if offset+zeroChunkBytes >= f.size || isUrgent() {
+			continue
+		}
+		if err := f.Sync(); err != nil {
 			return err
 		}
 	}

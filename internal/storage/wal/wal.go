@@ -58,8 +58,9 @@ type Log struct {
 	completed []completedFile
 	// next is nil until Prepare has run.
 	current, next *openFile
-	halfFull      bool
-	lastSequence  Sequence
+	// usedBytes is the part of current that can take no further record.
+	usedBytes    int64
+	lastSequence Sequence
 }
 
 type completedFile struct {
@@ -119,7 +120,7 @@ func (l *Log) Write(record []byte) (Sequence, error) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.halfFull = l.offset > l.current.size/2
+	l.usedBytes = l.offset
 	l.lastSequence++
 	return l.lastSequence, nil
 }
@@ -137,13 +138,16 @@ func (l *Log) writeRecord(record []byte) error {
 }
 
 func (l *Log) switchFile() error {
+	l.mutex.Lock()
+	l.usedBytes = l.current.size
+	l.mutex.Unlock()
 	if err := l.Prepare(); err != nil {
 		return err
 	}
 	previous := l.current
 	l.mutex.Lock()
 	l.completed = append(l.completed, completedFile{number: previous.number, size: previous.size, end: l.lastSequence + 1})
-	l.current, l.next, l.halfFull = l.next, nil, false
+	l.current, l.next, l.usedBytes = l.next, nil, 0
 	l.mutex.Unlock()
 	l.offset = firstRecordOffset
 	return previous.Close()
