@@ -18,6 +18,8 @@ const (
 	maxBatchBytes = 64 << 10
 	// maxQueuedBytes bounds the requests that wait to be sent.
 	maxQueuedBytes = 64 << 20
+	// minChargedBytes is what a smaller request counts, which bounds the queue at 32,768 requests.
+	minChargedBytes = 2 << 10
 	// cancellationCheckInterval bounds how long Append outlasts its context.
 	cancellationCheckInterval = 20 * time.Millisecond
 	// checkIntervalPerCall extends that interval for a long backlog, so that checks take a small share of the time.
@@ -113,10 +115,11 @@ func (s *appendStream) enqueue(call *appendCall) error {
 			queuedBytes = newest.queuedBytes.Load()
 		}
 		if queuedBytes > maxQueuedBytes {
-			return api.Errorf(api.CodeOverloaded, "%d bytes of appends already wait to be sent to %s", queuedBytes, s.session.node.address)
+			return api.Errorf(api.CodeOverloaded, "the limit of %d appends or %d MiB already waits to be sent to %s",
+				maxQueuedBytes/minChargedBytes, maxQueuedBytes>>20, s.session.node.address)
 		}
 		call.older = newest
-		call.queuedBytes.Store(queuedBytes + int64(len(call.request)))
+		call.queuedBytes.Store(queuedBytes + int64(max(len(call.request), minChargedBytes)))
 		if !s.queue.CompareAndSwap(newest, call) {
 			continue
 		}
