@@ -84,7 +84,7 @@ func (l *Log) AppendBlock(raw []byte, verifyChain bool) error {
 func (l *Log) runTransaction(build func(*transaction) error) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	if err := l.checkWritable(); err != nil {
+	if err := l.CheckWritable(); err != nil {
 		return err
 	}
 	t := transactions.get()
@@ -194,6 +194,9 @@ func (l *Log) writeBlocks(t *transaction) error {
 	path := l.formatSegmentPath(next.activeStart())
 	err := l.useFile(path, func(file vfs.File) error {
 		_, err := file.WriteAt(t.encoded, next.activeBytes)
+		if err == nil {
+			err = l.retainSegment(Range{next.activeStart(), t.extents[len(t.extents)-1].Last})
+		}
 		if err != nil {
 			// Open must not find a block of a refused append.
 			return cmp.Or(l.recordFailure(file.Truncate(next.activeBytes)), err)

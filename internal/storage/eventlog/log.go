@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,7 +42,7 @@ var (
 // repair. Above it, the block is a torn write, and the log ends before it.
 //
 // Append, AppendBlock and Truncate are for one writer at a time. All other
-// methods run concurrently with it. No file stays open between calls.
+// methods run concurrently with it. Only unsynced segments stay open between calls.
 type Log struct {
 	fs                  vfs.FS
 	directory           string
@@ -56,6 +57,7 @@ type Log struct {
 	isEncoderQueued atomic.Bool
 	changed         notify.Broadcaster
 	damage          rangeSet
+	unsynced        unsyncedSegments
 
 	// The mutexes are in lock order.
 
@@ -127,6 +129,7 @@ func (l *Log) Close() error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	_ = l.recordFailure(fs.ErrClosed)
+	l.unsynced.releaseUpTo(math.MaxInt64)
 	return nil
 }
 
@@ -149,10 +152,8 @@ func (l *Log) recordFailure(err error) error {
 	return failure
 }
 
-// Failure returns the error that has made the log permanently unwritable, or nil.
-func (l *Log) Failure() error { return l.checkWritable() }
-
-func (l *Log) checkWritable() error {
+// CheckWritable returns the error that has made the log permanently unwritable, or nil.
+func (l *Log) CheckWritable() error {
 	if failure := l.failure.Load(); failure != nil {
 		return *failure
 	}

@@ -60,7 +60,7 @@ func (l *Log) storePending() error {
 	defer l.writeMutex.Unlock()
 	t.next = *l.state.Load()
 	// AppendBlock may have stored the same blocks meanwhile.
-	if err := l.checkWritable(); err != nil || !slices.Contains(t.next.pending, before.pending[0]) {
+	if err := l.CheckWritable(); err != nil || !slices.Contains(t.next.pending, before.pending[0]) {
 		return err
 	}
 	t.next.pending = slices.Clone(t.next.pending[len(before.pending):])

@@ -27,7 +27,7 @@ func (l *Log) RepairBlock(raw []byte) error {
 	}
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	if err := l.checkWritable(); err != nil {
+	if err := l.CheckWritable(); err != nil {
 		return err
 	}
 	positions := header.Range()

@@ -78,7 +78,7 @@ func (l *Log) Sync() (api.Position, error) {
 }
 
 func (l *Log) syncCurrentState() error {
-	if err := l.checkWritable(); err != nil {
+	if err := l.CheckWritable(); err != nil {
 		return err
 	}
 	current, err := l.storeCurrentState()
@@ -91,6 +91,11 @@ func (l *Log) syncCurrentState() error {
 			return err
 		}
 		position = segment.Last + 1
+	}
+	l.unsynced.releaseUpTo(current.sealedEnd())
+	// A concurrent retainSegment may have consumed the error of a writeback.
+	if err := l.CheckWritable(); err != nil {
+		return err
 	}
 	return l.useFile(l.formatTailPath(), func(file vfs.File) error {
 		if err := l.syncDirectory(); err != nil {

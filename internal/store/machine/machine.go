@@ -115,11 +115,11 @@ func (m *Machine) CheckWritable() error {
 	m.mutex.Lock()
 	mirrors := slices.Collect(maps.Values(m.mirrors))
 	m.mutex.Unlock()
-	err := errors.Join(m.own.Failure(), m.merge.Failure())
+	err := errors.Join(m.own.CheckWritable(), m.merge.CheckWritable())
 	for _, local := range mirrors {
 		local.mutex.Lock()
 		if local.log != nil {
-			err = errors.Join(err, local.log.Failure())
+			err = errors.Join(err, local.log.CheckWritable())
 		}
 		local.mutex.Unlock()
 	}
