@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/notify"
 )
 
@@ -40,8 +42,9 @@ const (
 //
 // A page exists twice for the moment in which it is encoded, so the memory in use is bounded by a small multiple of the capacity.
 type Budget struct {
-	capacity  int
-	livePages *rate.Limiter
+	capacity    int
+	livePages   *rate.Limiter
+	outputReads *semaphore.Weighted
 	// queue admits one waiting read at a time, which receives from released.
 	queue, released chan struct{}
 
@@ -62,7 +65,7 @@ type hold struct {
 // New returns a Budget of capacity bytes, a quarter of which must exceed the largest page.
 func New(capacity int) *Budget {
 	return &Budget{
-		capacity: capacity, livePages: rate.NewLimiter(livePagesPerSecond, livePageBurst),
+		capacity: capacity, livePages: rate.NewLimiter(livePagesPerSecond, livePageBurst), outputReads: semaphore.NewWeighted(maxOutputReads),
 		queue: make(chan struct{}, 1), released: make(chan struct{}, 1),
 	}
 }
@@ -90,7 +93,11 @@ func (b *Budget) reservePage(ctx context.Context, maxItems int, isSubscription b
 		case <-ctx.Done():
 		}
 	}
-	return PageLimit{}, ctx.Err()
+	return PageLimit{}, newWaitError(ctx)
+}
+
+func newWaitError(ctx context.Context) error {
+	return api.Errorf(api.CodeUnavailable, "the read ended while it waited for memory: %v", ctx.Err())
 }
 
 func (b *Budget) tryReserve(maxItems int, isSubscription bool) (PageLimit, bool) {

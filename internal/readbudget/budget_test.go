@@ -79,12 +79,12 @@ func TestReadsInProgressQueueOthersButEvictNoClient(t *testing.T) {
 				results <- ReadPage(ctx, 1, func(PageLimit) (int, error) { time.Sleep(2 * time.Minute); return 0, nil })
 			}()
 		}
-		counts := map[error]int{}
+		counts := map[api.Code]int{}
 		for range 100 {
-			counts[<-results]++
+			counts[api.CodeOf(<-results)]++
 		}
 		// 27 reservations of 9 MiB fit at a time, and two rounds start before the timeout.
-		require.Equal(t, map[error]int{nil: 54, context.DeadlineExceeded: 46}, counts)
+		require.Equal(t, map[api.Code]int{"": 54, api.CodeUnavailable: 46}, counts)
 		require.False(t, owner.isClosed)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
@@ -168,4 +169,13 @@ func FromStreamList(message *pb.StreamList) api.StreamList {
 		streams[index] = api.StreamInfo{Stream: info.Stream, LastVersion: api.Version(info.LastVersion), Sealed: info.Sealed}
 	}
 	return api.StreamList{Streams: streams, End: message.End}
+}
+
+// EncodeOutput returns output as an OutputContent in wire format.
+func EncodeOutput(output api.OutputContent) (event.Chunks, error) {
+	message := ToMessage(output, &pb.OutputContent{})
+	chunk := bufferpool.Get(proto.Size(message))
+	encoded, err := proto.MarshalOptions{}.MarshalAppend((*chunk)[:0], message)
+	*chunk = encoded
+	return event.Chunks{chunk}, err
 }

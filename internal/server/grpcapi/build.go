@@ -81,10 +81,6 @@ func (s buildsServer) ListPartitions(ctx context.Context, request *pb.BuildListR
 	return callConverted(ctx, s.builds.ListPartitions, request, &pb.PartitionList{})
 }
 
-func (s buildsServer) GetOutput(ctx context.Context, request *pb.PartitionRequest) (*pb.OutputContent, error) {
-	return callConverted(ctx, s.builds.GetOutput, request, &pb.OutputContent{})
-}
-
 func (s buildsServer) CreateTaint(ctx context.Context, request *pb.CreateTaintRequest) (*pb.Taint, error) {
 	return callConverted(ctx, s.builds.CreateTaint, request, &pb.Taint{})
 }

@@ -22,15 +22,33 @@ func startReadCall(ctx context.Context) (_ context.Context, endCall func()) {
 	return readbudget.StartCall(ctx, client.LocalAddr)
 }
 
-// describeStoreService returns the Store service with its unary reads. The generated
-// handlers can return only a message, whose encoded copy gRPC would keep outside the read budget.
 func describeStoreService(backend service.Backend) *grpc.ServiceDesc {
-	reads := map[string]grpc.MethodHandler{
+	return replaceHandlers(pb.Store_ServiceDesc, map[string]grpc.MethodHandler{
 		"ReadStream":  newReadHandler(wire.FromReadStreamRequest, backend.ReadStream, encodeStreamPage),
 		"ReadEvents":  newReadHandler(wire.FromReadEventsRequest, backend.ReadEvents, encodeEventPage),
 		"ListStreams": newReadHandler(fromListStreamsRequest, backend.ListStreams, wire.EncodeStreamList),
+	})
+}
+
+func describeBuildsService(builds api.Builds) *grpc.ServiceDesc {
+	convert := func(message *pb.PartitionRequest) api.PartitionRequest {
+		return wire.FromMessage[api.PartitionRequest](message)
 	}
-	description := pb.Store_ServiceDesc
+	readEncoded := func(ctx context.Context, request api.PartitionRequest) (event.Chunks, error) {
+		output, err := readbudget.ChargeOutputReads(builds)(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return wire.EncodeOutput(output)
+	}
+	return replaceHandlers(pb.Builds_ServiceDesc, map[string]grpc.MethodHandler{
+		"GetOutput": newReadHandler(convert, readEncoded, func(chunks event.Chunks) event.Chunks { return chunks }),
+	})
+}
+
+// replaceHandlers returns description with the handlers of its unary reads replaced. A generated
+// handler can return only a message, whose encoded copy gRPC would keep outside the read budget.
+func replaceHandlers(description grpc.ServiceDesc, reads map[string]grpc.MethodHandler) *grpc.ServiceDesc {
 	description.Methods = slices.Clone(description.Methods)
 	for index, method := range description.Methods {
 		if handler, isRead := reads[method.MethodName]; isRead {

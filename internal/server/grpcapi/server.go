@@ -50,7 +50,7 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		pb.RegisterMaintenanceServer(server, maintenanceServer{maintenance: config.Maintenance})
 	}
 	if config.Builds != nil {
-		pb.RegisterBuildsServer(server, buildsServer{builds: config.Builds})
+		server.RegisterService(describeBuildsService(config.Builds), buildsServer{builds: config.Builds})
 	}
 	return server
 }

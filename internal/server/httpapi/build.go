@@ -9,6 +9,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/eventjson"
+	"github.com/kolvana/realmlog/internal/readbudget"
 )
 
 func (h *handler) listBuildRoutes(builds api.Builds) map[string]http.Handler {
@@ -30,7 +31,7 @@ func (h *handler) listBuildRoutes(builds api.Builds) map[string]http.Handler {
 		"/v1/runs/{name}/cancel":      methods{post: serveCommand(h, builds.CancelRun, selectCancelID)},
 		"/v1/partitions":              methods{get: serveQuery(builds.ListPartitions, parseListRequest)},
 		"/v1/partitions/{name...}":    methods{get: serveQuery(builds.GetPartition, func(name string, _ *query) api.PartitionRequest { return api.PartitionRequest{Partition: name} })},
-		"/v1/outputs/{name...}":       methods{get: serveOutput(builds)},
+		"/v1/outputs/{name...}":       methods{get: chargeReads(serveOutput(builds))},
 		"/v1/taints":                  methods{get: serveQuery(builds.ListTaints, parseListRequest), post: serveCommand(h, builds.CreateTaint, nil)},
 		"/v1/taints/{name...}":        methods{get: serveQuery(builds.GetTaint, parseGetRequest)},
 		"/v1/backfills":               methods{get: serveQuery(builds.ListBackfills, parseListRequest), post: serveCommand(h, builds.CreateBackfill, nil)},
@@ -109,7 +110,7 @@ func newJobApplier(builds api.Builds) func(context.Context, api.Job) (api.JobInf
 
 func serveOutput(builds api.Builds) handlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		output, err := callRead(request.Context(), parseQuery(request), builds.GetOutput, api.PartitionRequest{Partition: request.PathValue("name")})
+		output, err := callRead(request.Context(), parseQuery(request), readbudget.ChargeOutputReads(builds), api.PartitionRequest{Partition: request.PathValue("name")})
 		if err != nil {
 			return err
 		}
