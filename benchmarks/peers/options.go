@@ -48,7 +48,7 @@ func parseOptions(arguments []string) (o options, err error) {
 	flags.Float64Var(&o.workload.Skew, "skew", 1.1, "Zipf exponent of the traffic over streams")
 	flags.IntSliceVar(&o.concurrencies, "concurrency", []int{1024, 4096}, "appends in flight; every system runs the closed loop at each value")
 	flags.DurationVar(&o.warmup, "warmup", time.Second, "time under load before a measurement")
-	flags.DurationVar(&o.duration, "duration", 5*time.Second, "duration of an append measurement")
+	flags.DurationVar(&o.duration, "duration", 4*time.Second, "duration of an append measurement")
 	flags.IntVar(&o.siteCount, "sites", 8, "sites that catch up")
 	flags.Int64Var(&o.backlogEvents, "backlog-events", 100_000, "backlog per site")
 	flags.Int64Var(&o.historyEvents, "history-events", 500_000, "events for replay and disk_bytes")

@@ -39,23 +39,23 @@ var failoverConfigurations = append(slices.Repeat([]string{"realmlog", "etcd:cor
 var experiments = []experiment{
 	{
 		rows: []string{rowCatchup}, measureRealmlog: measureRealmlogCatchup, measurePeer: measureNATSCatchup,
-		configurations: []string{"realmlog", "nats:cores=4", "nats:cores=4:sourced"},
+		configurations: []string{"realmlog", "nats:cores=6", "nats:cores=4:sourced"},
 	},
 	{
 		rows: []string{rowThroughput, rowCPU}, measureRealmlog: measureRealmlogAppends, measurePeer: measurePeerAppends,
-		configurations: []string{"realmlog", "nats:cores=4:streams=8", "nats:cores=2", "etcd:cores=8"},
+		configurations: []string{"realmlog", "nats:cores=6:streams=10", "nats:cores=1", "etcd:cores=6"},
 	},
 	{
 		rows: []string{rowLatency750}, rate: 750, measureRealmlog: measureRealmlogAppends, measurePeer: measurePeerAppends,
-		configurations: []string{"realmlog", "nats:cores=4:streams=8", "etcd:cores=4"},
+		configurations: []string{"realmlog", "nats:cores=6:streams=5", "etcd:cores=2"},
 	},
 	{
 		rows: []string{rowLatency10000}, rate: 10_000, measureRealmlog: measureRealmlogAppends, measurePeer: measurePeerAppends,
-		configurations: []string{"realmlog", "nats:cores=4:streams=8", "etcd:cores=4"},
+		configurations: []string{"realmlog", "nats:cores=6:streams=5", "etcd:cores=8"},
 	},
 	{
 		rows: []string{rowReplay, rowDisk}, measureRealmlog: measureRealmlogHistory, measurePeer: measurePeerHistory,
-		configurations: []string{"realmlog", "nats", "nats:s2", "etcd"},
+		configurations: []string{"realmlog", "nats:s2", "etcd"},
 	},
 	{
 		rows: []string{rowFailoverKill}, fault: bench.FaultKill, measureRealmlog: measureRealmlogFailover, measurePeer: measurePeerFailover,
