@@ -48,7 +48,11 @@ type session struct {
 func Open(config Config) (*Authority, error) {
 	authority := &Authority{config: config, passwordSlots: make(chan struct{}, 1)}
 	authority.fileContents = authority.readFileContents()
-	return authority, authority.Reload()
+	authority.current.Store(&snapshot{})
+	if err := authority.Reload(); err != nil {
+		return nil, err
+	}
+	return authority, nil
 }
 
 // Run reloads the files whenever they change, until ctx is done.
@@ -60,7 +64,7 @@ func (a *Authority) Run(ctx context.Context) error {
 		}
 		a.fileContents = contents
 		if err := a.Reload(); err != nil {
-			slog.Error("certificates and users were not reloaded; the previous ones stay in effect", "error", err)
+			slog.Error("a certificate or users file was not reloaded; its previous content stays in effect", "error", err)
 		} else {
 			slog.Info("reloaded certificates and users")
 		}
@@ -87,19 +91,17 @@ func (a *Authority) readFileContents() string {
 	return string(contents)
 }
 
-// Reload reads the files and ends the sessions that they no longer permit. After an error nothing has changed.
+// Reload reads the files and ends the sessions that they no longer permit.
+// Its error names the invalid files; the others have taken effect.
 func (a *Authority) Reload() error {
-	loaded, err := loadSnapshot(a.config)
-	if err != nil {
-		return err
-	}
+	loaded, err := loadSnapshot(a.config, a.current.Load())
 	a.current.Store(loaded)
 	for key := range a.sessions.Range {
 		if open := key.(*session); !open.isValid(loaded) {
 			open.end()
 		}
 	}
-	return nil
+	return err
 }
 
 // trackSession registers a session that was checked against the snapshot checked.

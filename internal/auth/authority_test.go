@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -136,4 +137,58 @@ func TestLinksNeedAnUnrevokedCertificateOfTheClaimedRealm(t *testing.T) {
 	require.Error(t, err)
 	_, err = dialAs(site, "site-01")
 	require.Error(t, err)
+}
+
+func TestRevocationTakesEffectWhileAnotherFileIsInvalid(t *testing.T) {
+	for name, invalidate := range map[string]func(fixture, Config) error{
+		"users":           func(_ fixture, config Config) error { return os.WriteFile(config.UsersFile, []byte("users: ["), 0o600) },
+		"key":             func(_ fixture, config Config) error { return os.Remove(config.TLS.Key) },
+		"CA":              func(_ fixture, config Config) error { return os.Truncate(config.TLS.CA, 10) },
+		"own certificate": func(f fixture, config Config) error { f.revokeName(config.Local.Node); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			authority := f.openNodeWithUser(User{Name: "app"})
+			session := f.openSession(authority, f.issueCredentials("hq", certs.KindClient, "app", time.Hour))
+			require.NoError(t, invalidate(f, authority.config))
+			require.Error(t, authority.Reload())
+			require.NoError(t, session.Err())
+			require.NotZero(t, authority.CertificateExpiry())
+			f.revokeName("app")
+			require.Error(t, authority.Reload())
+			require.Error(t, session.Err())
+		})
+	}
+}
+
+func TestOlderRevocationListIsRefusedAndDoesNotBlockRemovingAUser(t *testing.T) {
+	f, user := newFixture(t), User{Name: "app"}
+	token := user.GenerateToken()
+	authority := f.openNodeWithUser(user)
+	session, path := f.openSession(authority, Credentials{Authorization: "Bearer " + token}), authority.config.TLS.revocationsPath()
+	olderList, err := os.ReadFile(path)
+	require.NoError(t, err)
+	revoked := f.issueCredentials("hq", certs.KindNode, "hq-2", time.Hour)
+	f.revokeName("hq-2")
+	require.NoError(t, authority.Reload())
+
+	require.NoError(t, os.WriteFile(path, olderList, 0o600))
+	require.NoError(t, UsersFile{}.Write(authority.config.UsersFile))
+	require.ErrorContains(t, authority.Reload(), "older than")
+	require.Error(t, session.Err())
+	_, _, err = authority.Authenticate(t.Context(), revoked)
+	require.ErrorContains(t, err, "is revoked")
+}
+
+func (f fixture) openNodeWithUser(user User) *Authority {
+	usersFile := filepath.Join(f.directory, "users.yaml")
+	require.NoError(f, UsersFile{Users: []User{user}}.Write(usersFile))
+	return f.openNode("hq", "hq-1", usersFile)
+}
+
+func (f fixture) openSession(authority *Authority, credentials Credentials) context.Context {
+	session, release, err := authority.Authenticate(f.Context(), credentials)
+	require.NoError(f, err)
+	f.Cleanup(release)
+	return session
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -24,7 +23,7 @@ type TLSFiles struct {
 }
 
 func (f *TLSFiles) revocationsPath() string {
-	return cmp.Or(f.Revocations, filepath.Join(filepath.Dir(f.CA), certs.RevocationsFileName))
+	return cmp.Or(f.Revocations, certs.LocateRevocations(f.CA))
 }
 
 // snapshot is the content of the files at one time. Only its caches change.
@@ -32,6 +31,7 @@ type snapshot struct {
 	users UsersFile
 	// The TLS fields are zero without TLS.
 	keyPair     tls.Certificate
+	ca          *x509.Certificate
 	roots       *x509.CertPool
 	revocations *x509.RevocationList
 
@@ -40,37 +40,76 @@ type snapshot struct {
 	verifiedPasswords    sync.Map // user name to the SHA-256 of the password
 }
 
-func loadSnapshot(config Config) (_ *snapshot, err error) {
-	loaded := new(snapshot)
+// loadSnapshot returns a snapshot also with an error. What an invalid file would
+// have replaced is taken from previous, so that it cannot delay a revocation or
+// the removal of a user.
+func loadSnapshot(config Config, previous *snapshot) (*snapshot, error) {
+	loaded := &snapshot{}
+	var tlsErr, usersErr error
+	if config.TLS != nil {
+		loaded, tlsErr = loadTLSFiles(config, previous)
+	}
 	if config.UsersFile != "" {
-		if loaded.users, err = ReadUsersFile(config.UsersFile); err != nil {
-			return nil, err
+		if loaded.users, usersErr = ReadUsersFile(config.UsersFile); usersErr != nil {
+			loaded.users = previous.users
 		}
 	}
-	if config.TLS == nil {
-		return loaded, nil
-	}
+	return loaded, errors.Join(tlsErr, usersErr)
+}
+
+// loadTLSFiles replaces the CA only together with a revocation list and a key pair that it has signed.
+func loadTLSFiles(config Config, previous *snapshot) (*snapshot, error) {
 	ca, err := certs.ReadCertificate(config.TLS.CA)
-	if err != nil {
-		return nil, err
+	loaded := &snapshot{}
+	if err == nil {
+		loaded, err = loadSignedFiles(config, ca, previous)
 	}
-	loaded.roots = x509.NewCertPool()
+	if err != nil && previous.ca != nil && !previous.ca.Equal(ca) {
+		loaded, _ = loadSignedFiles(config, previous.ca, previous)
+	}
+	return loaded, err
+}
+
+func loadSignedFiles(config Config, ca *x509.Certificate, previous *snapshot) (*snapshot, error) {
+	loaded := &snapshot{ca: ca, roots: x509.NewCertPool(), keyPair: previous.keyPair}
 	loaded.roots.AddCert(ca)
-	if loaded.revocations, err = certs.ReadRevocations(config.TLS.revocationsPath(), ca); err != nil {
-		return nil, err
+	if ca.Equal(previous.ca) {
+		loaded.revocations = previous.revocations
 	}
-	if loaded.keyPair, err = tls.LoadX509KeyPair(config.TLS.Certificate, config.TLS.Key); err != nil {
-		return nil, fmt.Errorf("load %s and %s: %w", config.TLS.Certificate, config.TLS.Key, err)
+	err := loaded.loadRevocations(config.TLS.revocationsPath())
+	if loaded.revocations == nil {
+		return loaded, err
 	}
-	identity, err := loaded.verifyNode([]*x509.Certificate{loaded.keyPair.Leaf})
+	return loaded, errors.Join(err, loaded.loadKeyPair(config))
+}
+
+func (s *snapshot) loadRevocations(path string) error {
+	list, err := certs.ReadRevocations(path, s.ca)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", config.TLS.Certificate, err)
+		return err
+	}
+	if current := s.revocations; current != nil && current.Number != nil && list.Number != nil && list.Number.Cmp(current.Number) < 0 {
+		return fmt.Errorf("%s has number %d, which is older than the loaded list %d", path, list.Number, current.Number)
+	}
+	s.revocations = list
+	return nil
+}
+
+func (s *snapshot) loadKeyPair(config Config) error {
+	keyPair, err := tls.LoadX509KeyPair(config.TLS.Certificate, config.TLS.Key)
+	if err != nil {
+		return fmt.Errorf("load %s and %s: %w", config.TLS.Certificate, config.TLS.Key, err)
+	}
+	identity, err := s.verifyNode([]*x509.Certificate{keyPair.Leaf})
+	if err != nil {
+		return fmt.Errorf("%s: %w", config.TLS.Certificate, err)
 	}
 	if identity != config.Local {
-		return nil, fmt.Errorf("%s is for node %q of realm %q, but this is node %q of realm %q",
+		return fmt.Errorf("%s is for node %q of realm %q, but this is node %q of realm %q",
 			config.TLS.Certificate, identity.Node, identity.Realm, config.Local.Node, config.Local.Realm)
 	}
-	return loaded, nil
+	s.keyPair = keyPair
+	return nil
 }
 
 // verifyCertificate checks the signature, expiry and revocation of certificate.
@@ -85,8 +124,8 @@ func (s *snapshot) verifyCertificate(certificate *x509.Certificate) (certs.Subje
 	if _, err := certificate.Verify(options); err != nil {
 		return certs.Subject{}, err
 	}
-	if certs.IsRevoked(s.revocations, certificate.SerialNumber) {
-		return certs.Subject{}, fmt.Errorf("certificate %s of %q is revoked", certs.FormatSerial(certificate.SerialNumber), certificate.Subject.CommonName)
+	if err := certs.CheckRevocation(s.revocations, certificate); err != nil {
+		return certs.Subject{}, err
 	}
 	subject, err := certs.ParseSubject(certificate)
 	if err == nil {

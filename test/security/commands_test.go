@@ -3,11 +3,14 @@ package security_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -52,4 +55,22 @@ func TestInvalidCertAndUserCommandsChangeNothing(t *testing.T) {
 	users, err := os.ReadFile(filepath.Join(directory, "users.yaml"))
 	require.NoError(t, err)
 	require.NotRegexp(t, "rlt_|long secret", string(users))
+}
+
+func TestRestoreFromAMirrorUsesOneCertificatePerRealm(t *testing.T) {
+	f := startFleet(t, harness.Options{Shape: harness.Shape{Sites: 1}})
+	require.NoError(t, f.appendEvent(f.NewClient("site-01"), "site-01/a"))
+	f.WaitForMirror("hq", "site-01")
+	f.Wipe("site-01-1")
+	f.Restart("site-01-1")
+	f.FetchStatus("site-01-1")
+	f.WaitForStatus("hq-1", func(status api.Status) bool { return !fleet.FindLinkStatus(status, "site-01").Connected })
+	site := []string{
+		"--endpoint", f.Node("site-01-1").GRPCAddress,
+		"--ca", f.Certificates().AdminLogin().CA, "--cert", f.locateCertificate("site-01", "node-site-01-1"),
+	}
+	restore := slices.Concat([]string{"restore", "--yes", "--from-mirror", f.Node("hq-1").GRPCAddress}, site)
+	require.Contains(t, harness.RunCommand(t, restore...).Stderr, `is for realm "site-01", not "hq"`)
+	runCommand(t, append(restore, "--mirror-cert", f.locateCertificate("hq", "node-hq-1"))...)
+	require.Contains(t, runCommand(t, append([]string{"read", "site-01/a"}, site...)...), "Reading")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -65,7 +66,7 @@ func TestJobCannotReadTokenFromWorkerProcess(t *testing.T) {
 	// Root can read every process, so the worker runs as another user, from a directory that it can use.
 	directory := harness.CreateFleetDirectory(t)
 	require.NoError(t, os.Chmod(directory, 0o777))
-	require.NoError(t, exec.Command("install", harness.BuildBinary(t), admin.CA, directory).Run())
+	require.NoError(t, exec.Command("install", harness.BuildBinary(t), admin.CA, certs.LocateRevocations(admin.CA), directory).Run())
 	worker := harness.NewCommand(t.Context(), t, "worker", "--name=board", "--work-dir=.", "--ca=ca.crt", "--pass-env=REALMLOG_TOKEN", "--endpoint", f.Node("hq-1").GRPCAddress)
 	worker.Path, worker.Dir = filepath.Join(directory, "realmlog"), directory
 	worker.Env = []string{"PATH=" + os.Getenv("PATH"), "REALMLOG_TOKEN=" + strings.TrimSpace(string(token))}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"crypto/x509"
+	"fmt"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -31,6 +32,19 @@ func IsRevoked(list *x509.RevocationList, serialNumber *big.Int) bool {
 	return slices.ContainsFunc(list.RevokedCertificateEntries, func(entry x509.RevocationListEntry) bool {
 		return entry.SerialNumber.Cmp(serialNumber) == 0
 	})
+}
+
+// CheckRevocation returns an error if list contains certificate.
+func CheckRevocation(list *x509.RevocationList, certificate *x509.Certificate) error {
+	if IsRevoked(list, certificate.SerialNumber) {
+		return fmt.Errorf("certificate %s of %q is revoked", FormatSerial(certificate.SerialNumber), certificate.Subject.CommonName)
+	}
+	return nil
+}
+
+// LocateRevocations returns the path of the revocation list beside the CA certificate at caPath.
+func LocateRevocations(caPath string) string {
+	return filepath.Join(filepath.Dir(caPath), RevocationsFileName)
 }
 
 func (i *Issuer) revocationsPath() string { return filepath.Join(i.directory, RevocationsFileName) }

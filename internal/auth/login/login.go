@@ -29,7 +29,7 @@ type Identity struct {
 
 // Settings locate the credentials of a client. The zero value selects a plain connection.
 type Settings struct {
-	// CA is the path of the certificate that signed those of the nodes.
+	// CA is the path of the certificate that signed those of the nodes. Its revocation list must be beside it.
 	CA string
 	Identity
 }
@@ -105,8 +105,8 @@ func loadTLSConfig(settings Settings) (*tls.Config, error) {
 	}
 	config := &tls.Config{RootCAs: x509.NewCertPool()}
 	config.RootCAs.AddCert(ca)
-	if settings.Certificate == "" {
-		return config, nil
+	if config.VerifyConnection, err = newRevocationCheck(certs.LocateRevocations(settings.CA), ca); err != nil || settings.Certificate == "" {
+		return config, err
 	}
 	// Each handshake reads the files, so a renewed certificate needs no restart.
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
@@ -118,6 +118,23 @@ func loadTLSConfig(settings Settings) (*tls.Config, error) {
 	}
 	_, err = config.GetClientCertificate(nil)
 	return config, err
+}
+
+// newRevocationCheck returns a tls.Config.VerifyConnection that reads the list at path in each handshake.
+func newRevocationCheck(path string, ca *x509.Certificate) (func(tls.ConnectionState) error, error) {
+	if _, err := certs.ReadRevocations(path, ca); err != nil {
+		return nil, fmt.Errorf("the CA's %s must be in the directory of its certificate: %w", certs.RevocationsFileName, err)
+	}
+	return func(state tls.ConnectionState) error {
+		list, err := certs.ReadRevocations(path, ca)
+		if err == nil {
+			err = certs.CheckRevocation(list, state.PeerCertificates[0])
+		}
+		if err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+		}
+		return nil
+	}, nil
 }
 
 func resolveSecret(value, path string) (string, error) {

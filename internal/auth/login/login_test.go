@@ -1,9 +1,18 @@
 package login
 
 import (
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/internal/auth/certs"
 )
 
 func TestSecretIgnoresByteOrderMarkAndLineEnds(t *testing.T) {
@@ -28,4 +37,40 @@ func TestAmbiguousOrIncompleteIdentityIsRefused(t *testing.T) {
 		_, err := Load(Settings{Identity: identity})
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestTokenIsNotSentToARevokedNode(t *testing.T) {
+	directory := t.TempDir()
+	issuer, err := certs.CreateIssuer(directory)
+	require.NoError(t, err)
+	files, err := issuer.Issue(certs.Subject{Realm: "hq", Kind: certs.KindNode, Name: "hq-1"}, []string{"127.0.0.1"}, time.Hour)
+	require.NoError(t, err)
+	keyPair, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	require.NoError(t, err)
+	var requestCount atomic.Int32
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requestCount.Add(1) }))
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{keyPair}}
+	server.StartTLS()
+	defer server.Close()
+	settings := Settings{CA: filepath.Join(directory, certs.CAFileName), Identity: Identity{Token: "token"}}
+	credentials, err := Load(settings)
+	require.NoError(t, err)
+	sendRequest := func() error {
+		response, err := credentials.NewHTTPClient(&http.Transport{DisableKeepAlives: true}).Get(server.URL)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	require.NoError(t, sendRequest())
+
+	records, err := issuer.List()
+	require.NoError(t, err)
+	require.NoError(t, issuer.Revoke(records))
+	require.ErrorContains(t, sendRequest(), "is revoked")
+	require.EqualValues(t, 1, requestCount.Load())
+
+	require.NoError(t, os.Remove(filepath.Join(directory, certs.RevocationsFileName)))
+	_, err = Load(settings)
+	require.ErrorContains(t, err, certs.RevocationsFileName)
 }
