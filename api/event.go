@@ -85,3 +85,6 @@ func CanonicalEventID(id string) string {
 	}
 	return strings.ToLower(id)
 }
+
+// ConsumerStreamPrefix starts the NAME of each stream REALM/NAME that holds the cursor of a named consumer.
+const ConsumerStreamPrefix = "consumer/"

@@ -13,5 +13,8 @@ tls:
   certificate: node.crt
   key: node.key
 users_file: users.yaml
+remote_appends:
+  # Each site can append under its own name only.
+  - {realms: ["site-*"], prefixes: ["hq/inbox/{realm}/"]}
 listen:
   link: 10.0.0.11:7403

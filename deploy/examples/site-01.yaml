@@ -16,6 +16,8 @@ users_file: users.yaml
 uplinks:
   - realm: hq
     addresses: ["10.0.0.11:7403", "10.0.0.12:7403", "10.0.0.13:7403", "10.0.0.14:7403", "10.0.0.15:7403"]
+remote_appends:
+  - {realms: [hq], prefixes: ["site-01/"]}
 builds:
   # The admins of these realms can run commands on this site's workers.
   trusted_realms: [hq]

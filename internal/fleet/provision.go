@@ -17,6 +17,7 @@ import (
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/internal/node"
+	"github.com/kolvana/realmlog/internal/server/access"
 )
 
 // Subdirectories of Options.Directory.
@@ -185,6 +186,7 @@ func (p *provisioner) buildNodeConfig(realm *Realm, members []api.Member, index 
 		Node:          name,
 		DataDirectory: filepath.Join(p.options.Directory, dataDirectoryName, name),
 		Members:       slices.Clone(members[:max(realm.founderCount, index+1)]),
+		RemoteAppends: access.NewOpenRules(realm.Name),
 		Builds:        node.Builds{HeartbeatInterval: p.options.HeartbeatInterval, LeaseTimeout: p.options.LeaseTimeout},
 	}
 	if realm.Name != HQ && p.options.hasHQ() {

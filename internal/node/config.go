@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"path"
 	"path/filepath"
 	"slices"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/internal/shipping"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/transport"
@@ -35,7 +35,9 @@ type Config struct {
 	Uplinks []Uplink `yaml:"uplinks,omitempty"`
 	// Relays allows connected realms to read and append to third realms through this one.
 	Relays []Relay `yaml:"relays,omitempty"`
-	Builds Builds  `yaml:"builds,omitempty"`
+	// RemoteAppends allows other realms to append to streams of this one. The default is none with TLS, and all without.
+	RemoteAppends access.RemoteAppendRules `yaml:"remote_appends,omitempty"`
+	Builds        Builds                   `yaml:"builds,omitempty"`
 	// TLS enables TLS and authentication on every port.
 	TLS *auth.TLSFiles `yaml:"tls,omitempty"`
 	// UsersFile lists the clients and their grants. It requires TLS. Without it, only the realm's node certificates authenticate.
@@ -112,6 +114,13 @@ func (c Config) resolveListen() Listen {
 	}
 }
 
+func (c Config) resolveRemoteAppends() access.RemoteAppendRules {
+	if c.RemoteAppends == nil && c.TLS == nil {
+		return access.NewOpenRules(c.Realm)
+	}
+	return c.RemoteAppends
+}
+
 func (c Config) validate() error {
 	if err := api.ValidateRealm(c.Realm); err != nil {
 		return err
@@ -125,10 +134,11 @@ func (c Config) validate() error {
 	if c.TLS != nil && (c.TLS.CA == "" || c.TLS.Certificate == "" || c.TLS.Key == "") {
 		return errors.New("tls needs ca, certificate and key")
 	}
-	for _, pattern := range c.Builds.TrustedRealms {
-		if _, err := path.Match(pattern, ""); err != nil {
-			return fmt.Errorf("trusted_realms: pattern %q: %w", pattern, err)
-		}
+	if err := api.ValidateRealmPatterns(c.Builds.TrustedRealms); err != nil {
+		return fmt.Errorf("trusted_realms: %w", err)
+	}
+	if err := c.RemoteAppends.Validate(c.Realm); err != nil {
+		return fmt.Errorf("remote_appends: %w", err)
 	}
 	policy := plan.Policy{Realm: c.Realm, Uplinks: c.Uplinks, Relays: c.Relays}
 	return cmp.Or(c.validateMembers(), policy.Validate())

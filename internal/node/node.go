@@ -14,7 +14,6 @@ import (
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/orchestrator"
 	"github.com/kolvana/realmlog/internal/readbudget"
-	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/internal/server/metrics"
 	"github.com/kolvana/realmlog/internal/server/service"
 	"github.com/kolvana/realmlog/internal/shipping"
@@ -88,7 +87,7 @@ func (n *node) openComponents() (err error) {
 		Realm: config.Realm, Node: config.Node, Store: n.store, Peers: peers, Links: n.links,
 		FS: &n.environment.disk, Directory: config.DataDirectory,
 		AcceptsLinks: n.listeners.link != nil, Uplinks: config.Uplinks, Relays: config.Relays,
-		AuthorizeForwarded: access.AuthorizeForwarded,
+		AuthorizeForwarded: config.resolveRemoteAppends().Authorize,
 	})
 	if err != nil {
 		return errors.Join(err, n.store.Close())

@@ -12,11 +12,12 @@ import (
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/node"
+	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
-func TestNoRealmAppendsToBuildStreamsOfAnother(t *testing.T) {
+func TestNoRealmAppendsToBuildOrConsumerStreamsOfAnother(t *testing.T) {
 	t.Parallel()
 	for name, usesTLS := range map[string]bool{"tls": true, "plain": false} {
 		t.Run(name, func(t *testing.T) {
@@ -27,9 +28,24 @@ func TestNoRealmAppendsToBuildStreamsOfAnother(t *testing.T) {
 				for _, kind := range []string{"job", "run", "queue", "want"} {
 					requireDenied(t, f.appendEvent(admin, owner+"/build/"+kind+"/a"))
 				}
+				requireDenied(t, f.appendEvent(admin, owner+"/consumer/a"))
 			}
 		})
 	}
+}
+
+func TestAnotherRealmAppendsOnlyWhereARuleAllowsIt(t *testing.T) {
+	f := startFleet(t, harness.Options{Shape: harness.Shape{Sites: 1}, ConfigureNode: func(config *node.Config) {
+		config.RemoteAppends = map[string]access.RemoteAppendRules{"hq": {
+			{Realms: []string{"site-*"}, Prefixes: []string{"hq/inbox/{realm}/"}},
+			{Realms: []string{"site-02"}, Prefixes: []string{"hq/orders"}},
+		}}[config.Realm]
+	}})
+	site := f.NewClient("site-01")
+	f.waitForCode("", func() error { return f.appendEvent(site, "hq/inbox/site-01/a") })
+	requireDenied(t, f.appendEvent(site, "hq/inbox/site-02/a"), f.appendEvent(site, "hq/orders"),
+		extractError(site.Append(t.Context(), newAppend("hq/inbox/site-01/a", "Reading"), newAppend("hq/orders", "Reading"))))
+	f.waitForCode(api.CodePermissionDenied, func() error { return f.appendEvent(f.NewClient("hq"), "site-01/a") })
 }
 
 // Both site-01 and site-02 request site-03, and headquarters allows it to site-02 only.
@@ -86,10 +102,14 @@ func TestNodeCannotClaimAnotherRealm(t *testing.T) {
 
 func TestRevokedSiteIsDisconnectedWithoutRestart(t *testing.T) {
 	f := startFleet(t, harness.Options{Shape: harness.Shape{Sites: 2}})
+	// This client connects before the revocation, which it would otherwise observe too.
+	site := f.NewClient("site-01")
+	f.waitForCode("", func() error { return f.appendEvent(site, "hq/a") })
 	f.runCert("revoke", "site-01", "--yes")
 	f.waitForLog("hq-1", "is revoked")
 	f.waitForLog("site-01-1", "bad certificate")
 	f.WaitForStatus("hq-1", func(status api.Status) bool { return !fleet.FindLinkStatus(status, "site-01").Connected })
-	require.Equal(t, api.CodeOwnerUnreachable, api.CodeOf(f.appendEvent(f.NewClient("site-01"), "hq/a")))
+	require.Equal(t, api.CodeOwnerUnreachable, api.CodeOf(f.appendEvent(site, "hq/a")))
+	require.ErrorContains(t, f.appendEvent(f.NewClient("site-01"), "site-01/a"), "is revoked")
 	require.NoError(t, f.appendEvent(f.NewClient("site-02"), "hq/a"))
 }

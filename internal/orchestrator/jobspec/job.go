@@ -5,8 +5,6 @@ package jobspec
 import (
 	"cmp"
 	"fmt"
-	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -41,10 +39,7 @@ func (e *FieldError) Error() string { return fmt.Sprintf("job %.100q: %s: %s", e
 
 // AppliesTo reports whether realm runs the job when publisher has published it.
 func (s *Spec) AppliesTo(publisher, realm string) bool {
-	return slices.ContainsFunc(s.resolveRealms(publisher), func(glob string) bool {
-		matches, _ := path.Match(glob, realm)
-		return matches
-	})
+	return api.MatchRealm(s.resolveRealms(publisher), realm)
 }
 
 func (s *Spec) resolveRealms(publisher string) []string {

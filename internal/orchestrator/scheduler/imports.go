@@ -3,7 +3,6 @@ package scheduler
 import (
 	"errors"
 	"maps"
-	"path"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
@@ -136,10 +135,7 @@ func (s *Scheduler) readPastInvalidations(request api.ReadStreamRequest) (api.St
 }
 
 func (s *Scheduler) isTrusted(origin string) bool {
-	return origin == s.state.Realm || slices.ContainsFunc(s.config.TrustedRealms, func(glob string) bool {
-		matches, _ := path.Match(glob, origin)
-		return matches
-	})
+	return origin == s.state.Realm || api.MatchRealm(s.config.TrustedRealms, origin)
 }
 
 // deleteUntrustedJobs reports whether the State has jobs from a realm that is no longer trusted.

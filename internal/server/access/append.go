@@ -28,17 +28,6 @@ func isBuildStream(stream string) bool {
 	return strings.HasPrefix(stream[len(realm):], buildInfix)
 }
 
-// AuthorizeForwarded refuses an append from sourceRealm that names a build stream.
-// A realm requests builds in its own log, which the owner reads from its mirror.
-func AuthorizeForwarded(sourceRealm string, appends []api.StreamAppend) error {
-	for _, part := range appends {
-		if isBuildStream(part.Stream) {
-			return api.Errorf(api.CodePermissionDenied, "realm %q cannot append to %q: only the owner writes its build streams", sourceRealm, part.Stream)
-		}
-	}
-	return nil
-}
-
 func (b backend) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
 	principal := auth.PrincipalFrom(ctx)
 	if err := authorizeAppend(principal, appends); err != nil {
