@@ -16,18 +16,24 @@ import (
 )
 
 const (
-	consumerStreamPrefix = "consumer/"
-	cursorEventType      = "ConsumerCursorSaved"
+	cursorEventType = "ConsumerCursorSaved"
 	// cursorSaveInterval bounds the rate of a consumer's cursor events.
 	cursorSaveInterval = time.Second
 )
 
+// processedEvent identifies the event at a cursor. After a restore or the
+// resolution of a fork, the same cursor can belong to another event.
+type processedEvent struct {
+	Cursor    api.Cursor `json:"cursor"`
+	EventTime time.Time  `json:"event_time"`
+}
+
 // savedCursor is the data of a cursor event. A cursor has a meaning only with its selection.
 type savedCursor struct {
-	Cursor       api.Cursor `json:"cursor"`
-	Realm        string     `json:"realm,omitempty"`
-	StreamPrefix string     `json:"stream_prefix,omitempty"`
-	Types        []string   `json:"types,omitempty"`
+	processedEvent
+	Realm        string   `json:"realm,omitempty"`
+	StreamPrefix string   `json:"stream_prefix,omitempty"`
+	Types        []string `json:"types,omitempty"`
 }
 
 // Consumer is a replay that resumes where it stopped. Its cursor is saved in the
@@ -41,7 +47,7 @@ type Consumer struct {
 	stream  string
 	request api.ReadEventsRequest
 
-	acknowledged atomic.Uint64
+	acknowledged atomic.Pointer[processedEvent]
 	changed      notify.Broadcaster
 	// saving is canceled by Close, or with the error that ends the saves.
 	saving       context.Context
@@ -61,7 +67,8 @@ type pendingSave struct {
 }
 
 // OpenConsumer loads the cursor of the consumer name. A new consumer starts at
-// request.After. An existing one requires the same Realm, StreamPrefix and Types as before.
+// request.After. An existing one requires the same Realm, StreamPrefix and Types as before,
+// and that its last event is still at its cursor.
 func OpenConsumer(ctx context.Context, store api.Store, name string, request api.ReadEventsRequest) (*Consumer, error) {
 	if name == "" || request.Backward {
 		return nil, api.Errorf(api.CodeInvalidArgument, "a consumer needs a name and reads forward")
@@ -71,9 +78,9 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 		return nil, err
 	}
 	c := &Consumer{
-		store: store, stream: status.Realm + "/" + consumerStreamPrefix + name, request: request, version: api.NoStream,
+		store: store, stream: status.Realm + "/" + api.ConsumerStreamPrefix + name, request: request, version: api.NoStream,
 		saved: savedCursor{
-			Cursor: request.After, Realm: request.Realm,
+			processedEvent: processedEvent{Cursor: request.After}, Realm: request.Realm,
 			StreamPrefix: request.Filter.StreamPrefix, Types: slices.Sorted(slices.Values(request.Filter.Types)),
 		},
 		saverStopped: make(chan struct{}),
@@ -82,6 +89,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 		return nil, err
 	}
 	c.request.After = c.saved.Cursor
+	c.acknowledged.Store(&processedEvent{})
 	c.saving, c.stopSaving = context.WithCancelCause(context.WithoutCancel(ctx))
 	go c.saveContinuously()
 	return c, nil
@@ -104,7 +112,23 @@ func (c *Consumer) loadCursor(ctx context.Context) error {
 			c.stream, stored.Realm, stored.StreamPrefix, stored.Types)
 	}
 	c.saved, c.version = stored, page.LastVersion
-	return nil
+	return c.verifyHistory(ctx)
+}
+
+// verifyHistory compares commit times, because a writer that repeats its appends reuses event IDs.
+func (c *Consumer) verifyHistory(ctx context.Context) error {
+	request := api.ReadEventsRequest{
+		Realm: c.saved.Realm, After: max(c.saved.Cursor, 1) - 1, Limit: 1,
+		Filter: api.Filter{StreamPrefix: c.saved.StreamPrefix, Types: c.saved.Types},
+	}
+	for event, err := range api.ReplayEvents(ctx, c.store, request) {
+		if err != nil || event.Cursor == c.saved.Cursor && event.Time.Equal(c.saved.EventTime) {
+			return err
+		}
+		break
+	}
+	return api.Errorf(api.CodeFailedPrecondition, "cursor %d in %q belongs to another history, which a restore or `realmlog fork resolve` has replaced; "+
+		"start a consumer with another name before the point of the fork", c.saved.Cursor, c.stream)
 }
 
 // ReadPages is api.ReplayPages from the cursor that OpenConsumer loaded. It also
@@ -128,12 +152,12 @@ func (c *Consumer) ReadPages(ctx context.Context) iter.Seq2[api.EventPage, error
 
 func isCursorEvent(event api.Event) bool {
 	_, name := api.SplitStream(event.Stream)
-	return event.Type == cursorEventType && strings.HasPrefix(name, consumerStreamPrefix)
+	return event.Type == cursorEventType && strings.HasPrefix(name, api.ConsumerStreamPrefix)
 }
 
 // Acknowledge records that event, and every event before it, has been processed. It does not block.
 func (c *Consumer) Acknowledge(event api.Event) {
-	c.acknowledged.Store(uint64(event.Cursor))
+	c.acknowledged.Store(&processedEvent{Cursor: event.Cursor, EventTime: event.Time})
 	c.changed.Broadcast()
 }
 
@@ -149,7 +173,7 @@ func (c *Consumer) Close() error {
 	return nil
 }
 
-func (c *Consumer) hasUnsavedCursor() bool { return api.Cursor(c.acknowledged.Load()) > c.saved.Cursor }
+func (c *Consumer) hasUnsavedCursor() bool { return c.acknowledged.Load().Cursor > c.saved.Cursor }
 
 func (c *Consumer) saveContinuously() {
 	defer close(c.saverStopped)
@@ -167,7 +191,7 @@ func (c *Consumer) saveContinuously() {
 func (c *Consumer) saveCursor(ctx context.Context) error {
 	if c.pending == nil {
 		c.pending = &pendingSave{eventID: uuid.NewString(), value: c.saved}
-		c.pending.value.Cursor = api.Cursor(c.acknowledged.Load())
+		c.pending.value.processedEvent = *c.acknowledged.Load()
 	}
 	data, err := json.Marshal(c.pending.value)
 	if err != nil {

@@ -207,6 +207,9 @@ func TestForkIsReportedAndResolvedWithoutLosingEitherHistory(t *testing.T) {
 			local.requireSuccess("site-01", "backup", path)
 			local.appendEvents("site-01", 700)
 			local.WaitForMirror("hq", "site-01")
+			local.requireSuccess("hq", "replay", "--realm", "site-01", "--consumer", "before-fork", "--limit", "10")
+			local.requireSuccess("hq", "replay", "--realm", "site-01", "--consumer", "after-fork")
+			local.requireSuccess("hq", "replay", "--consumer", "merged")
 			local.requireFailure("has not forked", "hq", "fork", "resolve", "site-01", "--yes")
 			if local.replaceAllDisks("site-01"); founding == "restore" {
 				local.requireSuccess("site-01", "restore", path, "--yes")
@@ -228,6 +231,11 @@ func TestForkIsReportedAndResolvedWithoutLosingEitherHistory(t *testing.T) {
 			local.requirePrefix("hq", "site-01-fork-1", oldHistory)
 			local.requirePrefix("hq", "", merged)
 			requireEachEventOnce(t, local.replay("hq-3", ""), slices.Concat(oldHistory, newHistory))
+
+			local.requireFailure("another history", "hq", "replay", "--realm", "site-01", "--consumer", "after-fork")
+			local.requireSuccess("hq", "replay", "--consumer", "merged")
+			sharedPrefix := local.RunCommand("hq", "replay", "--realm", "site-01", "--consumer", "before-fork")
+			require.Equal(t, founding == "restore", sharedPrefix.ExitCode == 0, sharedPrefix.Stderr)
 		})
 	}
 }
