@@ -136,10 +136,11 @@ func (t *Ticks) FindNext(after time.Time) time.Time {
 	// the search starts from the reading under each nearby offset.
 	var earliest time.Time
 	for _, offset := range t.listNearbyOffsets(after) {
-		tick := t.findNextFrom(after.Add(offset), after)
-		if earliest.IsZero() || !tick.IsZero() && tick.Before(earliest) {
-			earliest = tick
-		}
+		earliest = selectEarlier(earliest, t.findNextFrom(after.Add(offset), after))
+	}
+	// A skipped reading fires after the change, so one that follows the gap can precede it.
+	if change, _ := earliest.In(t.location).ZoneBounds(); change.After(after) {
+		earliest = selectEarlier(earliest, t.findNextFrom(t.readWallClock(change).Add(-time.Second), after))
 	}
 	return earliest
 }
@@ -158,6 +159,14 @@ func (t *Ticks) findNextFrom(wallClock, after time.Time) time.Time {
 		}
 	}
 	return time.Time{}
+}
+
+// selectEarlier treats the zero time as later than any other.
+func selectEarlier(first, second time.Time) time.Time {
+	if first.IsZero() || !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
 }
 
 func (t *Ticks) followsElapsedTime() bool {
