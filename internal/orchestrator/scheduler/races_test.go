@@ -97,3 +97,17 @@ func TestHeartbeatThatOvertakesAnExpiryOrAClockTickGetsAWholeLease(t *testing.T)
 	require.Empty(t, s.releaseDecision(leader, s.holdDecision(leader, model.TypeRunFailed)))
 	require.GreaterOrEqual(t, s.now-renewedAt, time.Duration(s.jobs[0].run.LeaseTimeout))
 }
+
+func TestJobChangeInTheRoundOfAWantRequestsEachInputOnce(t *testing.T) {
+	s := newScript(t)
+	require.Empty(t, s.releaseDecision(s.nodes[0], s.holdDecision(s.nodes[0], model.TypeRunScheduled)))
+	batch := s.newBatch()
+	batch.CreateWant("parent", model.WantCreated{Partition: realm + "/b/2"})
+	batch.Add(model.KindJob.Stream(realm, "c"), api.NoStream, model.TypeJobDefined, api.Job{Name: "c", Partition: "c", Command: []string{"true"}})
+	require.Empty(t, s.commit(batch.Appends()))
+	for _, decision := range s.planRound(s.nodes[0]) {
+		require.Empty(t, s.releaseDecision(s.nodes[0], decision))
+	}
+	s.foldLog(s.observer, func(api.Event) {})
+	require.Len(t, s.observer.Targets[realm+"/a/2"].Wants, 1, "a second want would outlive a cancel of the parent")
+}

@@ -114,6 +114,8 @@ type plan struct {
 	leases   leaseTracker
 	topology model.Topology
 	nextPoll time.Duration
+	// hasJobChange is true if every partition must be evaluated again.
+	hasJobChange bool
 	// comparedCatalogs has, by origin, the last catalog event that needed no import.
 	comparedCatalogs map[string]model.StreamImported
 }
@@ -250,8 +252,7 @@ func (s *Scheduler) markDirty(key model.Key) {
 	case model.KindPartition, model.KindWant:
 		s.dirty.push(key)
 	case model.KindJob:
-		s.ready = readyQueues{}
-		s.dirty.push(model.Key{Kind: model.KindJob})
+		s.hasJobChange = true
 	case model.KindWorker, model.KindScheduler:
 		s.leases.needsScan = true
 	}

@@ -25,7 +25,12 @@ type candidate struct {
 	rank model.Rank
 }
 
+// evaluateDirty evaluates a key at most once, because the State does not include the decisions of this round.
 func (s *Scheduler) evaluateDirty() {
+	if s.hasJobChange {
+		s.hasJobChange, s.ready = false, readyQueues{}
+		s.markAllDirty()
+	}
 	for s.timers.Len() > 0 && !s.timers.entries[0].priority.After(s.environment.RealmTime) {
 		name := s.timers.entries[0].partition
 		s.timers.remove(name)
@@ -33,8 +38,6 @@ func (s *Scheduler) evaluateDirty() {
 	}
 	for count := 0; s.dirty.Len() > 0 && count < maxRoundEvaluations && len(s.decisions) < maxRoundDecisions; count++ {
 		switch key := s.dirty.pop(); key.Kind {
-		case model.KindJob:
-			s.markAllDirty()
 		case model.KindWant:
 			if want := s.state.Wants[key.Name]; want != nil && want.Outcome != nil && !s.isDelayed(key) {
 				s.addDecision(key).EndWant(want.ID, *want.Outcome)
