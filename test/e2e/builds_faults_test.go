@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -66,6 +67,20 @@ func TestLateResultOfAPausedWorkerIsRefused(t *testing.T) {
 	local.Resume("hq-worker-1")
 	hq.awaitOutcomes("lease_expired", "succeeded")
 	require.Equal(t, "2", string(callBuilds(t, hq.GetOutput, api.PartitionRequest{Partition: "hq/item/a"}).Data))
+}
+
+func TestJobsProcessGroupDiesWhenWorkerAndSupervisorAreKilledTogether(t *testing.T) {
+	t.Parallel()
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 1, Workers: 1}})
+	hq := connectBuilds(t, local, "hq")
+	hq.applyScript(`trap '' TERM HUP IO; sleep 300 & printf '%s\n' $PPID $$ $! > "$TEST_DIRECTORY/a.pids"; wait`)
+	hq.wantItem("a")
+	tree := buildtest.AwaitProcessTree(t, hq.directory, "a")
+	// The pause keeps the worker from reacting to the exit of its supervisor.
+	local.Pause("hq-worker-1")
+	require.NoError(t, syscall.Kill(tree[0], syscall.SIGKILL))
+	local.Kill("hq-worker-1")
+	tree.AwaitExit(t)
 }
 
 func restartLeader(local *harness.Fleet, realm string) {

@@ -43,6 +43,7 @@ type jobTable struct {
 type supervisedJob struct {
 	response
 	deadline time.Duration
+	guard    *groupGuard
 	// isEnding is true once the job's remaining processes are to be killed.
 	isEnding bool
 }
@@ -116,10 +117,13 @@ func (t *jobTable) handleRequest(received request) {
 	if t.byTag[job.Tag] = job; Now() >= job.deadline {
 		return
 	}
-	if pid, err := startProcess(received); err != nil {
-		job.isEnding, job.LaunchError = true, fmt.Sprintf("start %s: %v", received.Command.Path, err)
-	} else {
+	pid, err := startProcess(received)
+	if err == nil {
 		t.byFirstPID[pid] = job
+		job.guard, err = openGroupGuard(pid)
+	}
+	if err != nil {
+		job.isEnding, job.LaunchError = true, fmt.Sprintf("start %s: %v", received.Command.Path, err)
 	}
 }
 
@@ -146,6 +150,7 @@ func (t *jobTable) reapChildren() {
 		}
 		if job := t.byFirstPID[pid]; job != nil {
 			job.isEnding, job.Status = true, status
+			job.guard.close()
 			delete(t.byFirstPID, pid)
 		}
 	}
