@@ -105,6 +105,8 @@ type BuildListRequest struct {
 	State string `json:"state,omitempty"`
 	// Job filters runs and partitions.
 	Job string `json:"job,omitempty"`
+	// Source filters wants.
+	Source string `json:"source,omitempty"`
 	// PartitionPrefix includes the realm.
 	PartitionPrefix string `json:"partition_prefix,omitempty"`
 	// After is the Next of the previous page. A page may be short or empty although Next is set.

@@ -135,6 +135,7 @@ type BuildListRequest struct {
 	PartitionPrefix string                 `protobuf:"bytes,4,opt,name=partition_prefix,json=partitionPrefix,proto3" json:"partition_prefix,omitempty"`
 	After           string                 `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	Limit           int64                  `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Source          string                 `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -209,6 +210,13 @@ func (x *BuildListRequest) GetLimit() int64 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *BuildListRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 type Job struct {
@@ -2605,14 +2613,15 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"7\n" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa7\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xbf\x01\n" +
 	"\x10BuildListRequest\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12)\n" +
 	"\x10partition_prefix\x18\x04 \x01(\tR\x0fpartitionPrefix\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\x03R\x05limit\"\x8e\x04\n" +
+	"\x05limit\x18\x06 \x01(\x03R\x05limit\x12\x16\n" +
+	"\x06source\x18\a \x01(\tR\x06source\"\x8e\x04\n" +
 	"\x03Job\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x18\n" +

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 // listing describes the list subcommand for one kind of Item.
@@ -37,6 +38,7 @@ func (l listing[Item]) newCommand() *cobra.Command {
 			if request.Realm == "" && !isRealmSelected(command) {
 				request.Realm = api.AllRealms
 			}
+			request.Source = l.resolveSource(command, request)
 			return withClient(command, request.Realm, func(_ context.Context, builds *client.Client) error {
 				return l.printPages(command, builds, request, cmp.Or(limit, math.MaxUint))
 			})
@@ -52,10 +54,24 @@ func (l listing[Item]) newCommand() *cobra.Command {
 	if slices.Contains(l.filters, "job") {
 		flags.StringVar(&request.Job, "job", "", "only "+l.plural+" of this job")
 	}
+	if slices.Contains(l.filters, "source") {
+		flags.StringVar(&request.Source, "source", "", "user, schedule, backfill, input, taint, remote or all (default: user in a table without filters, otherwise all)")
+	}
 	if slices.Contains(l.filters, "partition-prefix") {
 		flags.StringVar(&request.PartitionPrefix, "partition-prefix", "", "only partitions with this prefix, which includes the realm")
 	}
 	return command
+}
+
+// resolveSource keeps generated wants, which far outnumber those of users, out of a table without filters.
+func (l listing[Item]) resolveSource(command *cobra.Command, request api.BuildListRequest) string {
+	switch {
+	case request.Source == "all":
+		return ""
+	case slices.Contains(l.filters, "source") && !isJSONOutput(command) && cmp.Or(request.Source, request.State, request.PartitionPrefix) == "":
+		return model.SourceUser
+	}
+	return request.Source
 }
 
 func (l listing[Item]) printPages(command *cobra.Command, builds api.Builds, request api.BuildListRequest, limit uint) error {
@@ -74,6 +90,9 @@ func (l listing[Item]) printPages(command *cobra.Command, builds api.Builds, req
 	}
 	return printResult(command, result, func(output io.Writer) {
 		l.writeTable(output, items)
+		if request.Source != "" && !command.Flags().Changed("source") {
+			fmt.Fprintf(output, "generated %s are not shown; list them with --source all\n", l.plural)
+		}
 		if request.After != "" {
 			fmt.Fprintf(output, "continue with --after %q, or list all with --limit 0\n", request.After)
 		}

@@ -21,15 +21,15 @@ type entryScan = iter.Seq2[listEntry, error]
 
 // listFields are what the filters of an api.BuildListRequest test.
 type listFields struct {
-	state, job, partition string
-	isActive              bool
+	state, job, source, partition string
+	isActive                      bool
 }
 
 // listing defines a list of one kind of item.
 type listing[T any] struct {
 	kind model.Kind
-	// states, hasJob and hasPartition say which filters apply.
-	states               []string
+	// states, sources, hasJob and hasPartition say which filters apply.
+	states, sources      []string
 	hasJob, hasPartition bool
 	scan                 func(realm, after string) entryScan
 	describe             describer[T]
@@ -50,6 +50,8 @@ func (l listing[T]) validateRequest(request api.BuildListRequest) error {
 		return api.Errorf(api.CodeInvalidArgument, "limit %d must be between 1 and %d", request.Limit, api.MaxBuildListLimit)
 	case request.State != "" && !slices.Contains(l.states, request.State):
 		return api.Errorf(api.CodeInvalidArgument, "state %.100q is not one of the %s states %q", request.State, l.kind, l.states)
+	case request.Source != "" && !slices.Contains(l.sources, request.Source):
+		return api.Errorf(api.CodeInvalidArgument, "source %.100q is not one of the %s sources %q", request.Source, l.kind, l.sources)
 	case request.Job != "" && !l.hasJob:
 		return api.Errorf(api.CodeInvalidArgument, "a %s list has no job filter", l.kind)
 	case request.PartitionPrefix != "" && !l.hasPartition:
@@ -66,7 +68,8 @@ func describeInvalidToken(token string) error {
 
 func (f listFields) matchesFilter(request api.BuildListRequest) bool {
 	return (request.State == "" || request.State == f.state || request.State == api.StateActive && f.isActive) &&
-		(request.Job == "" || request.Job == f.job) && strings.HasPrefix(f.partition, request.PartitionPrefix)
+		(request.Job == "" || request.Job == f.job) && (request.Source == "" || request.Source == f.source) &&
+		strings.HasPrefix(f.partition, request.PartitionPrefix)
 }
 
 // readPage lists one realm after another. A page token is REALM:TOKEN.
@@ -87,6 +90,9 @@ func (l listing[T]) readPage(q *query, request api.BuildListRequest) (items []T,
 				return items, next, nil
 			}
 			next = realm + ":" + entry.token
+			if request.Source == model.SourceUser && strings.HasPrefix(entry.name, model.GeneratedIDPrefix) {
+				continue
+			}
 			if item, _, err := l.describe(q, realm, entry.name); err == nil && l.readFields(item).matchesFilter(request) {
 				items = append(items, item)
 			} else if err != nil && !isAbsent(err) {

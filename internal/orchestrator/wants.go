@@ -42,9 +42,21 @@ func (o *Orchestrator) CreateWant(ctx context.Context, request api.CreateWantReq
 	return readBack(q, describeWant, id)
 }
 
-// checkBuildable refuses a want or backfill that cannot be served. Whether
-// another realm has a job for the partition is for that realm to answer.
+// checkBuildable refuses a want or backfill that cannot be served, unless
+// requestStream shows that the request was accepted before.
 func (q *query) checkBuildable(name, requestStream string) error {
+	refusal := q.checkNewRequest(name)
+	if refusal == nil || api.CodeOf(refusal) == api.CodeUnavailable {
+		return refusal
+	}
+	if isRepeated, err := q.reader.Exists(requestStream); err != nil || isRepeated {
+		return err
+	}
+	return refusal
+}
+
+// checkNewRequest leaves it to another realm to answer whether it has a job for the partition.
+func (q *query) checkNewRequest(name string) error {
 	var job *model.Job
 	var openWantCount int
 	// A match in a stale state is enough, because the scheduler decides again.
@@ -56,22 +68,17 @@ func (q *query) checkBuildable(name, requestStream string) error {
 	case err != nil:
 		return err
 	case openWantCount >= model.MaxOpenWants:
-		return api.Errorf(api.CodeOverloaded, "realm %q has %d open wants, which is the limit; use a backfill for many partitions", q.config.Realm, openWantCount)
+		return api.Errorf(api.CodeOverloaded, "realm %q has %d open wants, which is the limit; see `realmlog want list --state active`", q.config.Realm, openWantCount)
 	case owner != q.config.Realm:
 		return q.checkDelivery(owner)
 	case job == nil:
-		return q.confirmMissingJob(name, requestStream)
+		return q.confirmMissingJob(name)
 	}
 	return nil
 }
 
-// confirmMissingJob refuses a local partition that no job matches, unless it is
-// built or requestStream shows that the request was accepted before.
-func (q *query) confirmMissingJob(name, requestStream string) error {
-	isRepeated, err := q.reader.Exists(requestStream)
-	if err != nil || isRepeated {
-		return err
-	}
+// confirmMissingJob refuses a local partition that no job matches, unless it is built.
+func (q *query) confirmMissingJob(name string) error {
 	if head, err := q.reader.ReadPartition(name); err != nil || head.State == api.PartitionBuilt {
 		return err
 	}
@@ -169,10 +176,11 @@ func (o *Orchestrator) ListWants(ctx context.Context, request api.BuildListReque
 	}
 	list.Wants, list.Next, err = listing[api.Want]{
 		kind: model.KindWant, hasPartition: true, describe: describeWant,
-		states: formatStates(api.StateActive, api.WantPending, api.WantWaiting, api.WantRunning, api.WantSatisfied, api.WantFailed, api.WantCanceled, api.WantExpired),
-		scan:   q.scanByCreation(model.KindWant, model.TypeWantCreated, listOpen),
+		states:  formatStates(api.StateActive, api.WantPending, api.WantWaiting, api.WantRunning, api.WantSatisfied, api.WantFailed, api.WantCanceled, api.WantExpired),
+		sources: []string{model.SourceUser, model.SourceSchedule, model.SourceBackfill, model.SourceInput, model.SourceTaint, model.SourceRemote},
+		scan:    q.scanByCreation(model.KindWant, model.TypeWantCreated, listOpen),
 		readFields: func(want api.Want) listFields {
-			return listFields{state: string(want.State), isActive: !want.State.IsTerminal(), partition: want.Partition}
+			return listFields{state: string(want.State), isActive: !want.State.IsTerminal(), source: want.Source, partition: want.Partition}
 		},
 	}.readPage(q, request)
 	return list, err

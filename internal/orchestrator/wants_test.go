@@ -241,3 +241,14 @@ func TestJobChangesAreAtomicAndNeverOverlap(t *testing.T) {
 		requireRefusal(t, site.DeleteJob, api.JobRequest{Name: "never"}, api.CodeNotFound, "never")
 	})
 }
+
+func TestWantListFiltersBySource(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(newJob("a/{n}"), newJob("b/{n}", "a/{1..3}"))
+		site.createWant("site/b/1")
+		for source, expectedCount := range map[string]int{"": 4, "user": 1, "input": 3, "schedule": 0} {
+			require.Len(t, call(t, site.ListWants, api.BuildListRequest{Source: source}).Wants, expectedCount, source)
+		}
+		requireRefusal(t, site.ListWants, api.BuildListRequest{Source: "users"}, api.CodeInvalidArgument, `source "users"`)
+	})
+}

@@ -116,6 +116,7 @@ func (s *State) applyJobEvent(key string, event api.Event) error {
 		return nil
 	case TypeJobDeleted:
 		delete(s.Jobs, key)
+		delete(s.LastTicks, key)
 	default:
 		job, err := DecodeJob(event)
 		if err != nil {
@@ -138,36 +139,6 @@ func (s *State) applyJobEvent(key string, event api.Event) error {
 func (j *Job) hasSameTicks(other *Job) bool {
 	first, second := j.Info.Schedule, other.Info.Schedule
 	return j.Key == other.Key && second != nil && first.Cron == second.Cron && first.TimeZone == second.TimeZone
-}
-
-func (s *State) applyWorkerEvent(name string, event api.Event) error {
-	worker := s.Workers[name]
-	if worker == nil {
-		worker = &Worker{Name: name}
-	}
-	s.notify(KindWorker, name)
-	setProcessState := func(state api.WorkerState) error {
-		return applyData(event, event.Type, func(process WorkerProcess) {
-			if process == worker.WorkerProcess {
-				worker.State = state
-			}
-		})
-	}
-	switch event.Type {
-	case TypeWorkerRegistered:
-		return applyData(event, event.Type, func(registered WorkerRegistered) {
-			worker.WorkerRegistered, worker.RegisteredAt, worker.State = registered, event.Time, api.WorkerReady
-			s.Workers[name] = worker
-		})
-	case TypeWorkerLost:
-		return setProcessState(api.WorkerLost)
-	case TypeWorkerStopped:
-		return setProcessState(api.WorkerStopped)
-	case TypeWorkerDrained, TypeWorkerResumed:
-		worker.Draining = event.Type == TypeWorkerDrained
-		return nil
-	}
-	return errUnexpected
 }
 
 // ParseRoots returns the partitions that the taint names directly.

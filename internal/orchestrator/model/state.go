@@ -134,6 +134,8 @@ type Worker struct {
 	// State is ready, lost or stopped.
 	State    api.WorkerState
 	Draining bool
+	// InactiveSince is the position at which the worker was last lost or stopped.
+	InactiveSince api.Position
 }
 
 // Accepts reports whether the worker is given runs of job.
@@ -206,6 +208,10 @@ func (s *State) notify(kind Kind, name string) {
 // are refused and schedules wait; backfills wait at half of it. Wants that
 // accepted work needs (inputs, rebuilds, imports) are never refused.
 const MaxOpenWants = 200_000
+
+// MaxInactiveWorkers bounds the lost and stopped workers in a State, apart from
+// those that are drained or have a live run.
+const MaxInactiveWorkers = 1_000
 
 // JobSet is the jobs that one realm runs, in order of precedence. It is immutable.
 type JobSet []*Job

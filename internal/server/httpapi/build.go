@@ -92,6 +92,7 @@ func parseListRequest(_ string, parameters *query) api.BuildListRequest {
 		Realm:           parameters.takeText("realm"),
 		State:           parameters.takeText("state"),
 		Job:             parameters.takeText("job"),
+		Source:          parameters.takeText("source"),
 		PartitionPrefix: parameters.takeText("partition_prefix"),
 		After:           parameters.takeText("after"),
 		Limit:           parameters.takeLimit(),

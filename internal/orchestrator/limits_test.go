@@ -1,0 +1,61 @@
+package orchestrator
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+func TestOpenWantLimitRefusesOnlyNewRequests(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(newJob("a/{n}"))
+		accepted := api.CreateWantRequest{ID: "accepted", Partition: "site/a/1"}
+		call(t, site.CreateWant, accepted)
+		// Without a scheduler nothing examines the wants that fill the state.
+		site.stopNode()
+		require.NoError(t, site.fold.withState(t.Context(), func(state *model.State) {
+			for index := range model.MaxOpenWants - 1 {
+				state.Wants[fmt.Sprint(index)] = nil
+			}
+		}))
+		excess := api.CreateWantRequest{ID: "excess", Partition: "site/a/2"}
+		requireRefusal(t, site.CreateWant, excess, api.CodeOverloaded, "200000 open wants")
+		requireRefusal(t, site.GetWant, api.GetRequest{ID: excess.ID}, api.CodeNotFound, excess.ID)
+		require.Equal(t, api.WantPending, call(t, site.CreateWant, accepted).State)
+
+		call(t, site.CancelWant, api.CancelRequest{ID: accepted.ID})
+		require.Equal(t, api.WantPending, call(t, site.CreateWant, excess).State)
+	})
+}
+
+func TestStateDoesNotGrowWithDeletedJobsOrStoppedWorkers(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		job := newJob("a/{n}")
+		job.Schedule = &api.Schedule{Cron: "@daily", Partition: "a/%d"}
+		site.applyJobs(job)
+		call(t, site.DeleteJob, api.JobRequest{Name: job.Name})
+
+		site.startWorker("ready", 1)
+		batch, process := model.NewBatch("site", "workers"), model.WorkerProcess{Nonce: "nonce"}
+		for index := range model.MaxInactiveWorkers + 10 {
+			batch.AddWorkerEvent(fmt.Sprint(index), model.TypeWorkerRegistered, model.WorkerRegistered{WorkerProcess: process, Slots: 1})
+			if index == 0 {
+				batch.AddWorkerEvent("0", model.TypeWorkerDrained, model.Empty{})
+			}
+			batch.AddWorkerEvent(fmt.Sprint(index), model.TypeWorkerStopped, process)
+		}
+		_, err := site.store.Append(t.Context(), batch.Appends()...)
+		require.NoError(t, err)
+		require.NoError(t, site.fold.withState(t.Context(), func(state *model.State) {
+			require.Equal(t, model.MaxInactiveWorkers+2, len(state.Workers))
+			require.NotNil(t, state.Workers["ready"])
+			require.True(t, state.Workers["0"].Draining)
+			require.Nil(t, state.Workers["9"])
+			require.Empty(t, state.LastTicks)
+		}))
+	})
+}
