@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
@@ -15,7 +14,11 @@ import (
 const maxExaminedEntries = 5_000
 
 // listEntry is a candidate for a list. Its token resumes the scan after it.
-type listEntry struct{ name, token string }
+type listEntry struct {
+	name, token string
+	// first is the first event of the item's stream, if the scan has read it.
+	first *api.Event
+}
 
 type entryScan = iter.Seq2[listEntry, error]
 
@@ -34,6 +37,8 @@ type listing[T any] struct {
 	scan                 func(realm, after string) entryScan
 	describe             describer[T]
 	readFields           func(T) listFields
+	// readFirstFields is optional. It returns all fields but the state, so that a filter rejects an entry without a further read.
+	readFirstFields func(first api.Event) listFields
 }
 
 func formatStates[State ~string](states ...State) []string {
@@ -67,9 +72,21 @@ func describeInvalidToken(token string) error {
 }
 
 func (f listFields) matchesFilter(request api.BuildListRequest) bool {
-	return (request.State == "" || request.State == f.state || request.State == api.StateActive && f.isActive) &&
-		(request.Job == "" || request.Job == f.job) && (request.Source == "" || request.Source == f.source) &&
+	return (request.State == "" || request.State == f.state || request.State == api.StateActive && f.isActive) && f.matchesExceptState(request)
+}
+
+func (f listFields) matchesExceptState(request api.BuildListRequest) bool {
+	return (request.Job == "" || request.Job == f.job) && (request.Source == "" || request.Source == f.source) &&
 		strings.HasPrefix(f.partition, request.PartitionPrefix)
+}
+
+// excludesEntry reports whether the scan alone shows that the filter rejects entry.
+func (l listing[T]) excludesEntry(entry listEntry, request api.BuildListRequest) bool {
+	if request.Source == model.SourceUser && strings.HasPrefix(entry.name, model.GeneratedIDPrefix) {
+		return true
+	}
+	hasFilter := !listFields{}.matchesExceptState(request)
+	return hasFilter && entry.first != nil && l.readFirstFields != nil && !l.readFirstFields(*entry.first).matchesExceptState(request)
 }
 
 // readPage lists one realm after another. A page token is REALM:TOKEN.
@@ -90,9 +107,10 @@ func (l listing[T]) readPage(q *query, request api.BuildListRequest) (items []T,
 				return items, next, nil
 			}
 			next = realm + ":" + entry.token
-			if request.Source == model.SourceUser && strings.HasPrefix(entry.name, model.GeneratedIDPrefix) {
+			if l.excludesEntry(entry, request) {
 				continue
 			}
+			q.scannedEvent = entry.first
 			if item, _, err := l.describe(q, realm, entry.name); err == nil && l.readFields(item).matchesFilter(request) {
 				items = append(items, item)
 			} else if err != nil && !isAbsent(err) {
@@ -111,103 +129,4 @@ func (q *query) resolveRealms(selector string) ([]string, error) {
 	}
 	topology, err := q.readTopology(q.ctx)
 	return slices.Sorted(slices.Values(append(topology.Mirrored, q.config.Realm))), err
-}
-
-// scanStreams yields the NAME of each stream of a kind that starts with namePrefix, in byte order.
-func (q *query) scanStreams(kind model.Kind, realm, namePrefix, after string) entryScan {
-	return func(yield func(listEntry, error) bool) {
-		request := api.ListStreamsRequest{Prefix: kind.Stream(realm, namePrefix), After: kind.Stream(realm, after), Stale: true}
-		for {
-			page, err := q.config.Store.ListStreams(q.ctx, request)
-			if err != nil {
-				yield(listEntry{}, err)
-				return
-			}
-			for _, info := range page.Streams {
-				request.After = info.Stream
-				if _, name := model.SplitStream(info.Stream); !yield(listEntry{name, name}, nil) {
-					return
-				}
-			}
-			if page.End {
-				return
-			}
-		}
-	}
-}
-
-// scanByCreation yields the IDs of the items whose first event has eventType,
-// newest first. If listOpen is not nil it returns the only candidates of the
-// local realm, so that the scan skips the history.
-func (q *query) scanByCreation(kind model.Kind, eventType string, listOpen func(*model.State) []model.Header) func(realm, after string) entryScan {
-	return func(realm, after string) entryScan {
-		return func(yield func(listEntry, error) bool) {
-			before, err := strconv.ParseUint(cmp.Or(after, "0"), 10, 64)
-			visit := func(header model.Header) bool {
-				isListed := before > 0 && uint64(header.Position) >= before
-				return isListed || yield(listEntry{header.ID, strconv.FormatUint(uint64(header.Position), 10)}, nil)
-			}
-			switch {
-			case err != nil:
-				err = describeInvalidToken(after)
-			case listOpen != nil && realm == q.config.Realm:
-				err = q.visitOpenItems(listOpen, visit)
-			default:
-				err = q.visitFirstEvents(api.ReadEventsRequest{
-					Realm: realm, After: api.Cursor(before), Backward: true, Stale: true, Limit: 2 * api.DefaultBuildListLimit,
-					Filter: api.Filter{StreamPrefix: kind.Stream(realm, ""), Types: []string{eventType}},
-				}, visit)
-			}
-			if err != nil {
-				yield(listEntry{}, err)
-			}
-		}
-	}
-}
-
-func (q *query) visitOpenItems(listOpen func(*model.State) []model.Header, visit func(model.Header) bool) error {
-	var headers []model.Header
-	err := q.withState(q.config.Realm, func(state *model.State) { headers = listOpen(state) })
-	slices.SortFunc(headers, func(first, second model.Header) int { return cmp.Compare(second.Position, first.Position) })
-	for _, header := range headers {
-		if !visit(header) {
-			break
-		}
-	}
-	return err
-}
-
-func (q *query) visitFirstEvents(request api.ReadEventsRequest, visit func(model.Header) bool) error {
-	for event, err := range api.ReplayEvents(q.ctx, q.config.Store, request) {
-		_, id := model.SplitStream(event.Stream)
-		if err != nil || event.Version == 0 && !visit(model.Header{ID: id, Position: event.Position}) {
-			return err
-		}
-	}
-	return nil
-}
-
-func listHeaders[T interface{ ReadHeader() model.Header }](items map[string]T) []model.Header {
-	headers := make([]model.Header, 0, len(items))
-	for _, item := range items {
-		headers = append(headers, item.ReadHeader())
-	}
-	return headers
-}
-
-// scanNames yields, in byte order, the names that listNames finds in the state of a realm.
-func (q *query) scanNames(listNames func(*model.State) iter.Seq[string]) func(realm, after string) entryScan {
-	return func(realm, after string) entryScan {
-		return func(yield func(listEntry, error) bool) {
-			var names []string
-			if err := q.withState(realm, func(state *model.State) { names = slices.Sorted(listNames(state)) }); err != nil {
-				yield(listEntry{}, err)
-			}
-			for _, name := range names {
-				if name > after && !yield(listEntry{name, name}, nil) {
-					return
-				}
-			}
-		}
-	}
 }

@@ -20,6 +20,8 @@ type query struct {
 	// confirmedRealms have had their first read.
 	confirmedRealms map[string]bool
 	remoteStates    map[string]*model.State
+	// scannedEvent is the first event of a stream, which a list has read already.
+	scannedEvent *api.Event
 }
 
 func (o *Orchestrator) newQuery(ctx context.Context) *query {
@@ -89,6 +91,9 @@ func (q *query) readEnds(kind model.Kind, realm, id string) (first, last api.Eve
 	}
 	if err != nil || last.Version == 0 {
 		return last, last, err
+	}
+	if scanned := q.scannedEvent; scanned != nil && scanned.Stream == stream {
+		return *scanned, last, nil
 	}
 	first, _, err = q.reader.ReadEvent(stream, 0)
 	return first, last, err

@@ -136,6 +136,10 @@ func (o *Orchestrator) ListRuns(ctx context.Context, request api.BuildListReques
 		readFields: func(run api.Run) listFields {
 			return listFields{state: string(run.State), isActive: !run.State.IsTerminal(), job: run.Job, partition: run.Partition}
 		},
+		readFirstFields: func(first api.Event) listFields {
+			scheduled, _ := model.Decode[model.RunScheduled](first)
+			return listFields{job: scheduled.Job.Name, partition: scheduled.Partition}
+		},
 	}.readPage(q, request)
 	return list, err
 }

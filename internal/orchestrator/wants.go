@@ -182,6 +182,10 @@ func (o *Orchestrator) ListWants(ctx context.Context, request api.BuildListReque
 		readFields: func(want api.Want) listFields {
 			return listFields{state: string(want.State), isActive: !want.State.IsTerminal(), source: want.Source, partition: want.Partition}
 		},
+		readFirstFields: func(first api.Event) listFields {
+			created, _ := model.Decode[model.WantCreated](first)
+			return listFields{source: created.Source, partition: created.Partition}
+		},
 	}.readPage(q, request)
 	return list, err
 }
