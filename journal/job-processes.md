@@ -23,7 +23,7 @@ hands it the next generation. It also holds each job's deadline, so a job dies o
 
 There is no SIGTERM with a grace period. After a cancel the run has already ended, so its replacement may start at once.
 
-Two cases remain. If worker and supervisor get SIGKILL together, only each job's first process dies. And if the whole
+Two cases remain. If worker and supervisor get SIGKILL together, only each job's process group dies (see [review](review.md)). And if the whole
 machine is frozen, a job can outlive its lease; the store refuses its result.
 
 ## Measurements

@@ -1,0 +1,61 @@
+# Review of builds, security defaults and structure
+
+The orchestrator, authentication and the warnings in the docs were read for faults by a reader who had not written them.
+Each fault in the next table has a test that failed before its fix.
+
+## Faults
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| An input got two wants, and a cancel of the parent reached only one | A job change refilled the dirty queue in the middle of a round, whose decisions the state does not include | The change is handled before the round evaluates anything |
+| The retry of an accepted want was refused as `overloaded` | The limit was checked before idempotency | A refusal of a want or backfill first checks whether the request is stored |
+| Every worker name and deleted schedule stayed in memory | No event removed them | The last 1,000 inactive workers are kept, and drained ones |
+| `15,40 2 * * *` on Lord Howe Island lost its 02:40 tick | The skipped 02:15 moves to 02:45, and the search stopped there | A second search starts at the end of the gap |
+| Grandchildren survived a SIGKILL of worker and supervisor | No process was left to kill them | See below |
+| An invalid users file blocked a revocation, as did a list that revoked the node itself | The files were loaded as a unit | Each file has its own fallback; only a new CA needs its list and key pair |
+| An older revocation list undid revocations | Its number was ignored | It is refused, but only until the node restarts |
+| Clients sent tokens to a revoked node | They checked the host name only | Each handshake reads the list |
+| A consumer skipped events after `fork resolve` | A cursor is only a number | The event's commit time is saved with it and compared on resume |
+
+## Choices
+
+**Killing jobs with no process left.** A kill of the worker's process group was never the problem: the supervisor has its
+own session. A third process would only move the problem. `F_SETSIG` makes the kernel send SIGKILL to a group when a pipe
+closes. The output pipe cannot serve, because every read would signal, and a descriptor that the job inherits can be closed
+by it. So the supervisor holds both ends of a separate pipe. A descendant that left the group still survives.
+
+**A missing revocation list is an error in clients.** An optional one would protect only those who knew to copy it. It is
+also required with client certificates, because a false node could give a worker commands to run.
+
+**Commit time, not event ID, identifies a consumer's event.** Writers repeat lost appends after a restore with the same IDs.
+A fork generation would have refused consumers that are still before the fork, and missed merged cursors that a restore assigns anew.
+
+**Appends from other realms are denied by default under TLS.** One stolen site could seal any stream of headquarters, which
+is irreversible, or move a consumer's cursor. `{realm}` must be followed by `/`, so that `site-1` cannot write under `site-10`.
+
+## Measurements
+
+All on a 32-core host with a load average near 300.
+
+A filtered list made two to four stream reads for each entry that it then rejected. It now filters on the event that the scan
+has read. One page that examines 5,000 entries of a mirror, median of five requests, three alternating starts:
+
+| List | Before, ms | After, ms |
+| --- | --- | --- |
+| Wants by partition prefix | 99, 727, 700 | 47, 52, 49 |
+| Runs by job | 185, 1,385, 1,418 | 92, 112, 109 |
+
+The first start had written the events itself; the others followed a restart. A filter on a final state still reads each entry.
+
+At 50 wants/s a want cost the leader of three nodes 5.5 ms of CPU and each follower 2.6 to 2.9 ms, half of it in the kernel.
+The fold and the scheduler were 17% of the leader's profile, which had only 81 samples. The suspected hot spot in the
+orchestrator was not there: a want takes five commits, and at this rate they are rarely grouped. Nothing was changed.
+
+## Left as it is
+
+- Any realm that mirrors this one, and is mirrored by it, can request wants, backfills and taints here, and imported wants
+  do not stop at the limit of open wants. No event is lost, but a stolen site can cause load until it is revoked.
+- A reader that pages by position across a `fork resolve`, without waiting or reopening a consumer, is not warned.
+- `deadcode` reports only `fleet.NewProcess`, which the peer benchmarks use from their own module. A search for repeated
+  lines found generated code, import lists and declarations of similar shape. Reading found three copies of realm pattern
+  matching, now `api.MatchRealm`.
