@@ -43,7 +43,7 @@ func newRestoreCommand() *cobra.Command {
 			}
 			return withClient(command, "", func(ctx context.Context, target *client.Client) error {
 				restore.command, restore.target = command, target
-				return restore.run(ctx, getOptionalArgument(arguments))
+				return restore.restoreRealm(ctx, getOptionalArgument(arguments))
 			})
 		},
 	}
@@ -63,7 +63,7 @@ type restoration struct {
 	target  *client.Client
 }
 
-func (r *restoration) run(ctx context.Context, backupPath string) error {
+func (r *restoration) restoreRealm(ctx context.Context, backupPath string) error {
 	state, err := r.target.CheckRestoreTarget(ctx)
 	if err != nil {
 		return err

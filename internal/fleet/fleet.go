@@ -46,14 +46,14 @@ func New(options Options) (*Fleet, error) {
 	if fleet.lock, err = new(vfs.OS).Lock(filepath.Join(options.Directory, "fleet.lock")); err != nil {
 		return nil, fmt.Errorf("another fleet may be using directory %s: %w", options.Directory, err)
 	}
-	if err := fleet.provision(); err != nil {
+	if err := fleet.provisionRealms(); err != nil {
 		fleet.Close(0)
 		return nil, err
 	}
 	return fleet, nil
 }
 
-func (f *Fleet) provision() (err error) {
+func (f *Fleet) provisionRealms() (err error) {
 	if f.provisioner, err = newProvisioner(&f.options); err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func TestShippingHasNoGapOrCopyAcrossCutsAndKills(t *testing.T) {
 	local.SetLink("site-01", linkproxy.Settings{UploadMbitPerSecond: 8, RTTMilliseconds: 20})
 	stopSite, stopHQ := site.startLoad(), hq.startLoad()
 	var watermarks []api.Position
-	for _, chooseVictim := range []func(api.LinkStatus) string{
+	for _, selectTarget := range []func(api.LinkStatus) string{
 		func(link api.LinkStatus) string { return link.Node },
 		func(link api.LinkStatus) string { return link.RemoteNode },
 		func(api.LinkStatus) string { return local.WaitForLeader("site-01").Name },
@@ -46,12 +46,12 @@ func TestShippingHasNoGapOrCopyAcrossCutsAndKills(t *testing.T) {
 			waitForUpload(t, local.Link("site-01"), 1+rand.IntN(60_000))
 			watermarks = append(watermarks, fleet.FindReadablePosition(local.FetchStatus("hq-1"), "site-01"))
 		}
-		victim := chooseVictim(waitForLinkState(local, "site-01-1", "hq", true))
-		local.Kill(victim)
+		target := selectTarget(waitForLinkState(local, "site-01-1", "hq", true))
+		local.Kill(target)
 		local.WaitForMirror("hq", "site-01")
 		local.WaitForMirror("site-01", "hq")
-		local.Restart(victim)
-		local.WaitForReady(victim)
+		local.Restart(target)
+		local.WaitForReady(target)
 	}
 	stopSite()
 	stopHQ()
@@ -75,13 +75,13 @@ func TestLinkLeavesANodeThatIsPausedIsolatedOrStalled(t *testing.T) {
 				{func(node string) { local.PartitionPeers(realm, node) }, func(string) { local.BlockPeers(realm) }},
 				{func(node string) { local.SetSyncDelay(node, 10*time.Minute) }, func(node string) { local.SetSyncDelay(node, 0); local.Restart(node) }},
 			} {
-				victim, survivor := waitForLinkState(local, remote+"-1", realm, true).RemoteNode, realm+"-1"
-				if victim == survivor {
+				target, survivor := waitForLinkState(local, remote+"-1", realm, true).RemoteNode, realm+"-1"
+				if target == survivor {
 					survivor = realm + "-2"
 				}
 				writers[0].store = local.NewNodeClient(survivor)
 				start := time.Now()
-				fault.inject(victim)
+				fault.inject(target)
 				for index, reader := range []string{remote + "-1", survivor} {
 					writer := writers[index]
 					writer.appendEvents(100)
@@ -89,8 +89,8 @@ func TestLinkLeavesANodeThatIsPausedIsolatedOrStalled(t *testing.T) {
 						return int(fleet.FindReadablePosition(status, writer.realm)) > len(writer.digests)
 					})
 				}
-				t.Logf("shipping resumed %v after the fault on %s", time.Since(start), victim)
-				fault.undo(victim)
+				t.Logf("shipping resumed %v after the fault on %s", time.Since(start), target)
+				fault.undo(target)
 				writers[0].requireMirrored(remote)
 				writers[1].requireMirrored(realm)
 			}

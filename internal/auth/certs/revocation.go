@@ -79,7 +79,7 @@ func (i *Issuer) List() ([]Record, error) {
 		})
 	}
 	slices.SortFunc(records, func(a, b Record) int {
-		return cmp.Or(cmp.Compare(a.uri().String(), b.uri().String()), a.Expires.Compare(b.Expires))
+		return cmp.Or(cmp.Compare(a.formatURI().String(), b.formatURI().String()), a.Expires.Compare(b.Expires))
 	})
 	return records, nil
 }

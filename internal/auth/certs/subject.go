@@ -50,7 +50,7 @@ func (s Subject) validate() error {
 	return ValidateName(s.Name)
 }
 
-func (s Subject) uri() *url.URL {
+func (s Subject) formatURI() *url.URL {
 	return &url.URL{Scheme: uriScheme, Host: s.Realm, Path: "/" + string(s.Kind) + "/" + s.Name}
 }
 

@@ -39,22 +39,22 @@ type Ticks struct {
 
 func (v *validator) compileSchedule(definition api.Schedule, pattern *partition.Pattern) *Ticks {
 	ticks := &Ticks{definition: definition}
-	v.check("schedule.cron", ticks.parseCron())
+	v.recordError("schedule.cron", ticks.parseCron())
 	var err error
 	if ticks.location, err = time.LoadLocation(definition.TimeZone); err != nil || definition.TimeZone == "Local" {
-		v.check("schedule.time_zone", fmt.Errorf("%.100q is not an IANA time zone such as Europe/Amsterdam", definition.TimeZone))
+		v.recordError("schedule.time_zone", fmt.Errorf("%.100q is not an IANA time zone such as Europe/Amsterdam", definition.TimeZone))
 	}
 	if definition.CatchUp < 0 || definition.CatchUp > maxCatchUp {
-		v.check("schedule.catch_up", fmt.Errorf("%d must be between 1 and %d", definition.CatchUp, maxCatchUp))
+		v.recordError("schedule.catch_up", fmt.Errorf("%d must be between 1 and %d", definition.CatchUp, maxCatchUp))
 	}
-	if v.check("schedule.ttl", validateNonNegative(definition.TTL)); v.err != nil {
+	if v.recordError("schedule.ttl", validateNonNegative(definition.TTL)); v.err != nil {
 		return nil
 	}
 	sample := ticks.FindNext(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC))
 	if sample.IsZero() {
-		v.check("schedule.cron", fmt.Errorf("%q never fires", definition.Cron))
+		v.recordError("schedule.cron", fmt.Errorf("%q never fires", definition.Cron))
 	}
-	v.check("schedule.partition", ticks.validatePartitions(sample, pattern))
+	v.recordError("schedule.partition", ticks.validatePartitions(sample, pattern))
 	return ticks
 }
 

@@ -50,7 +50,7 @@ type validator struct {
 	err error
 }
 
-func (v *validator) check(key string, err error) {
+func (v *validator) recordError(key string, err error) {
 	if err != nil && v.err == nil {
 		v.err = &FieldError{v.job, key, api.AsError(err, api.CodeInvalidArgument).Message}
 	}
@@ -58,31 +58,31 @@ func (v *validator) check(key string, err error) {
 
 func (v *validator) checkEach(key string, values []string, validate func(string) error) {
 	for index, value := range values {
-		v.check(fmt.Sprintf("%s.%d", key, index), validate(value))
+		v.recordError(fmt.Sprintf("%s.%d", key, index), validate(value))
 	}
 }
 
 // Compile validates job. Its error is a *FieldError.
 func Compile(job api.Job) (*Spec, error) {
 	v := validator{job: job.Name}
-	v.check("name", ValidateName("name", job.Name))
-	v.check("name", validateSize(job))
+	v.recordError("name", ValidateName("name", job.Name))
+	v.recordError("name", validateSize(job))
 	pattern, err := partition.ParsePattern(job.Partition)
 	if job.Partition == "" {
 		err = errors.New(`a pattern such as "forecast/{day}" is required`)
 	}
-	if v.check("partition", err); v.err != nil {
+	if v.recordError("partition", err); v.err != nil {
 		return nil, v.err
 	}
 	spec := &Spec{Job: job, Pattern: pattern}
 	v.checkProcess(job)
 	v.checkInputs(spec)
 	v.checkEach("realms", job.Realms, validateRealmGlob)
-	v.check("timeout", validateNonNegative(job.Timeout))
-	v.check("max_attempts", validateNonNegative(job.MaxAttempts))
-	v.check("retry_backoff", validateNonNegative(job.RetryBackoff))
-	v.check("max_concurrency", validateNonNegative(job.MaxConcurrency))
-	v.check("priority", ValidatePriority(job.Priority))
+	v.recordError("timeout", validateNonNegative(job.Timeout))
+	v.recordError("max_attempts", validateNonNegative(job.MaxAttempts))
+	v.recordError("retry_backoff", validateNonNegative(job.RetryBackoff))
+	v.recordError("max_concurrency", validateNonNegative(job.MaxConcurrency))
+	v.recordError("priority", ValidatePriority(job.Priority))
 	if job.Schedule != nil {
 		spec.Ticks = v.compileSchedule(*job.Schedule, pattern)
 	}
@@ -94,15 +94,15 @@ func Compile(job api.Job) (*Spec, error) {
 
 func (v *validator) checkProcess(job api.Job) {
 	if len(job.Command) == 0 || job.Command[0] == "" {
-		v.check("command", errors.New(`a program and its arguments are required, such as ["python3", "job.py"]`))
+		v.recordError("command", errors.New(`a program and its arguments are required, such as ["python3", "job.py"]`))
 	}
 	v.checkEach("command", job.Command, validateArgument)
 	v.checkEach("labels", job.Labels, func(label string) error { return api.ValidateText("label", label, api.MaxBuildIDBytes) })
 	for _, name := range slices.Sorted(maps.Keys(job.Env)) {
 		if !environmentSyntax.MatchString(name) || strings.HasPrefix(name, "REALMLOG_") {
-			v.check("env."+name, fmt.Errorf("name %q must match [A-Za-z_][A-Za-z0-9_]* and not start with REALMLOG_", name))
+			v.recordError("env."+name, fmt.Errorf("name %q must match [A-Za-z_][A-Za-z0-9_]* and not start with REALMLOG_", name))
 		}
-		v.check("env."+name, validateArgument(job.Env[name]))
+		v.recordError("env."+name, validateArgument(job.Env[name]))
 	}
 }
 
@@ -125,7 +125,7 @@ func (v *validator) checkInputs(spec *Spec) {
 		return err
 	})
 	if inputCount > api.MaxRunInputs {
-		v.check("inputs", fmt.Errorf("they name %d partitions; the limit is %d", inputCount, api.MaxRunInputs))
+		v.recordError("inputs", fmt.Errorf("they name %d partitions; the limit is %d", inputCount, api.MaxRunInputs))
 	}
 }
 

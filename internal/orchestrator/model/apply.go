@@ -30,7 +30,7 @@ func (s *State) Apply(event api.Event) error {
 	case KindWant:
 		return s.applyWantEvent(name, event)
 	case KindPartition:
-		s.notify(KindPartition, s.Realm+"/"+name)
+		s.notifyObserver(KindPartition, s.Realm+"/"+name)
 		return nil
 	case KindJob:
 		return s.applyJobEvent(name, event)
@@ -132,7 +132,7 @@ func (s *State) applyJobEvent(key string, event api.Event) error {
 			s.LastTicks[job.Key] = event.Time
 		}
 	}
-	s.notify(KindJob, key)
+	s.notifyObserver(KindJob, key)
 	return nil
 }
 

@@ -59,7 +59,7 @@ func (s *State) createRun(event api.Event) error {
 	s.Runs[run.ID] = run
 	s.indexRun(run)
 	if worker.State != api.WorkerReady {
-		s.notify(KindWorker, worker.Name)
+		s.notifyObserver(KindWorker, worker.Name)
 	}
 	return nil
 }
@@ -104,5 +104,5 @@ func (s *State) advanceLeaseClock(advanced LeaseClockAdvanced) {
 		}
 		run.Renewed = false
 	}
-	s.notify(KindScheduler, "")
+	s.notifyObserver(KindScheduler, "")
 }

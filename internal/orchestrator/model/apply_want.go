@@ -85,7 +85,7 @@ func (s *State) detachWant(want *Want) {
 
 func (s *State) decideWant(want *Want, outcome WantOutcome) {
 	want.Outcome = &outcome
-	s.notify(KindWant, want.ID)
+	s.notifyObserver(KindWant, want.ID)
 	// The parent must compete in the same round for the slot that its last input has freed.
 	if outcome.State == api.WantSatisfied {
 		s.reportToParent(want, outcome)
@@ -125,7 +125,7 @@ func (s *State) reportToParent(want *Want, outcome WantOutcome) {
 	}
 	if delete(s.inputWants[parent], want.Partition); len(s.inputWants[parent]) == 0 {
 		delete(s.inputWants, parent)
-		s.notify(KindPartition, parent)
+		s.notifyObserver(KindPartition, parent)
 	}
 	if target := s.Targets[parent]; target == nil || target.Run != nil || outcome.Superseded || outcome.State == api.WantSatisfied {
 		return

@@ -13,7 +13,7 @@ func (s *State) applyWorkerEvent(name string, event api.Event) error {
 	if worker == nil {
 		worker = &Worker{Name: name}
 	}
-	s.notify(KindWorker, name)
+	s.notifyObserver(KindWorker, name)
 	setProcessState := func(state api.WorkerState) error {
 		return applyData(event, event.Type, func(process WorkerProcess) {
 			if process == worker.WorkerProcess {

@@ -198,7 +198,7 @@ func NewState(realm string) *State {
 // SetObserver makes Apply call observe for each key that may need a decision. It may be nil.
 func (s *State) SetObserver(observe func(Key)) { s.observe = observe }
 
-func (s *State) notify(kind Kind, name string) {
+func (s *State) notifyObserver(kind Kind, name string) {
 	if s.observe != nil {
 		s.observe(Key{kind, name})
 	}
@@ -252,7 +252,7 @@ func (s *State) ensureTarget(partition string) *Target {
 	if s.Targets[partition] == nil {
 		s.Targets[partition] = &Target{}
 	}
-	s.notify(KindPartition, partition)
+	s.notifyObserver(KindPartition, partition)
 	return s.Targets[partition]
 }
 
@@ -261,5 +261,5 @@ func (s *State) releaseTarget(partition string) {
 	if target := s.Targets[partition]; target != nil && target.Run == nil && len(target.Wants) == 0 {
 		delete(s.Targets, partition)
 	}
-	s.notify(KindPartition, partition)
+	s.notifyObserver(KindPartition, partition)
 }

@@ -19,7 +19,7 @@ func (s *Scheduler) planTaint() bool {
 		key := model.Key{Kind: model.KindTaint, Name: taint.ID}
 		if _, succeeded := s.attemptStep(key, func() error {
 			step := taintStep{state: s.state, reader: s.environment.Reader, taint: taint, batch: s.addDecision(key)}
-			return step.plan()
+			return step.buildBatch()
 		}); succeeded {
 			return true
 		}
@@ -38,7 +38,7 @@ type taintStep struct {
 	readCount int
 }
 
-func (t *taintStep) plan() error {
+func (t *taintStep) buildBatch() error {
 	t.progress = model.TaintAdvanced{NextIndex: t.taint.NextIndex, NextConsumer: t.taint.NextConsumer}
 	roots, err := t.taint.ParseRoots()
 	for t.cancelFrontierReaders(); err == nil && t.progress.VisitedCount < len(t.taint.Frontier) && !t.isFull(); {

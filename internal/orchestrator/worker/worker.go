@@ -93,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		stop(supervisor.ErrExited)
 	}()
 
-	stop(w.serve(stopping))
+	stop(w.serveAssignments(stopping))
 	defer time.AfterFunc(shutdownTimeout, stopReporting).Stop()
 	if w.realm != "" {
 		_, _ = w.appendWorkerEvent(reporting, model.TypeWorkerStopped, model.WorkerProcess{Nonce: w.nonce})
@@ -122,7 +122,7 @@ func (w *worker) startSupervisor() error {
 	return nil
 }
 
-func (w *worker) serve(ctx context.Context) error {
+func (w *worker) serveAssignments(ctx context.Context) error {
 	status, err := retryCall(ctx, func() (api.Status, error) { return w.Store.Status(ctx) })
 	if err != nil {
 		return err
@@ -135,7 +135,7 @@ func (w *worker) serve(ctx context.Context) error {
 	} else if api.CodeOf(err) != api.CodeNotFound {
 		return err
 	}
-	registration, err := w.register(ctx)
+	registration, err := w.registerProcess(ctx)
 	if err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func (w *worker) followStream(ctx context.Context, stream string, from api.Versi
 	return fmt.Errorf("stream %q is sealed; use another worker name", stream)
 }
 
-func (w *worker) register(ctx context.Context) (result api.AppendResult, err error) {
+func (w *worker) registerProcess(ctx context.Context) (result api.AppendResult, err error) {
 	registration := model.WorkerRegistered{WorkerProcess: model.WorkerProcess{Nonce: w.nonce}, Slots: w.Slots, Labels: w.Labels}
 	if result, err = w.appendWorkerEvent(ctx, model.TypeWorkerRegistered, registration); err == nil {
 		slog.Info("worker registered", "realm", w.realm, "worker", w.Name, "slots", w.Slots)
@@ -183,7 +183,7 @@ func (w *worker) handleWorkerEvent(ctx context.Context, event api.Event) error {
 	case err != nil:
 		return model.SkipMalformed(event, err)
 	case event.Type == model.TypeWorkerLost && process.Nonce == w.nonce:
-		_, err = w.register(ctx)
+		_, err = w.registerProcess(ctx)
 	case event.Type == model.TypeWorkerRegistered && process.Nonce != w.nonce:
 		err = fmt.Errorf("another process has registered as worker %q in realm %q; give each worker its own name", w.Name, w.realm)
 	}

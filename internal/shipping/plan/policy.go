@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"path"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
@@ -59,10 +58,8 @@ func (p *Policy) Validate() error {
 		}
 	}
 	for _, relay := range p.Relays {
-		for _, pattern := range slices.Concat(relay.Realms, relay.Read, relay.Append) {
-			if _, err := path.Match(pattern, ""); err != nil {
-				return fmt.Errorf("relays: pattern %q: %w", pattern, err)
-			}
+		if err := api.ValidateRealmPatterns(slices.Concat(relay.Realms, relay.Read, relay.Append)); err != nil {
+			return fmt.Errorf("relays: %w", err)
 		}
 	}
 	return nil
@@ -113,21 +110,14 @@ func (p *Policy) MayShip(remote, origin string) bool {
 // MayRead reports whether the linked realm remote may mirror origin from this realm.
 func (p *Policy) MayRead(remote, origin string) bool {
 	return origin == p.Realm || slices.ContainsFunc(p.Relays, func(relay Relay) bool {
-		return matchesAny(relay.Realms, remote) && matchesAny(relay.Read, origin)
+		return api.MatchRealm(relay.Realms, remote) && api.MatchRealm(relay.Read, origin)
 	})
 }
 
 // MayAppend reports whether the linked realm remote may send this realm an append for owner.
 func (p *Policy) MayAppend(remote, owner string) bool {
 	return owner == p.Realm || slices.ContainsFunc(p.Relays, func(relay Relay) bool {
-		return matchesAny(relay.Realms, remote) && matchesAny(relay.Append, owner)
-	})
-}
-
-func matchesAny(patterns []string, realm string) bool {
-	return slices.ContainsFunc(patterns, func(pattern string) bool {
-		matched, _ := path.Match(pattern, realm)
-		return matched
+		return api.MatchRealm(relay.Realms, remote) && api.MatchRealm(relay.Append, owner)
 	})
 }
 
