@@ -65,7 +65,7 @@ a replay with the acknowledgements are the code of `realmlog bench`. The first p
 
 **etcd needs no head key.** The first adapter put the event and a key with the stream's version. Comparing that the
 previous event's key exists and the new one does not is the same condition with one put. Its gain was not measured
-apart from `GOGC` and `GOMAXPROCS`; the three together took CPU seconds per million from about 600 to 320.
+by itself: CPU seconds per million fell from about 600 to 320, but `GOGC`, `GOMAXPROCS` and the load also differed.
 
 **NATS leaders are spread evenly** over the servers, and the client sends to each stream's leader.
 
