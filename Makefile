@@ -4,11 +4,12 @@ GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/realmlog ./cmd/realmlog
 
-# TEST_FLAGS=-race enables the race detector, which needs a C compiler.
+# TEST_FLAGS=-race enables the race detector, which needs a C compiler. A simulation has one goroutine and runs without it.
 # -count=1 disables the test cache, which does not see the binary that tests build.
 .PHONY: test
 test:
-	go test -count=1 -timeout 60m $(TEST_FLAGS) ./...
+	go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v /test/simulation)
+	go test -timeout 60m $(filter-out -race,$(TEST_FLAGS)) ./test/simulation/...
 	go test -C benchmarks/peers $(TEST_FLAGS) ./...
 
 MODULES := . $(dir $(wildcard benchmarks/*/go.mod experiments/*/go.mod))

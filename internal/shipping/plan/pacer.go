@@ -10,7 +10,7 @@ import (
 const (
 	// PacerInterval is how often Pacer.Step expects to be called during catch-up.
 	PacerInterval = 100 * time.Millisecond
-	// MinCatchUpRate, in bytes per second, keeps live load from starving catch-up. It
+	// MinCatchUpRate (bytes per second) keeps live load from starving catch-up. It
 	// fills one link of 50 Mbit/s, and is divided among the nodes that are catching up.
 	MinCatchUpRate = 8 << 20
 

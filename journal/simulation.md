@@ -1,0 +1,108 @@
+# Whole-system simulation
+
+## Problem
+
+The first simulator ran consensus with a state machine that only counted entries. The fault suite runs real processes,
+but a killed process keeps its unsynced writes. So nothing tested the store, the mirrors or the scheduler together
+under power loss, a rolled-back disk or a failed fsync.
+
+## Design
+
+| Option | Decision |
+| --- | --- |
+| Run the goroutine drivers under `testing/synctest` | Not built. It has a virtual clock, but the order of goroutines and of `select` is not seeded, so a seed would not reproduce a failure. |
+| Write the shipping and disk logic again in the simulator | Not built. A wrong durable mark would be in the copy that is not tested. |
+| Move the decisions out of the drivers, and replace only goroutines and sockets | Chosen. It produced `shipping/replica` and `machine.DiskReserve`. |
+
+`test/checker` judges a history afterwards, from outside. The simulator sees the order of committed entries, so it
+needs no search: a model of 100 lines evaluates each append when the first node takes its entry. Every applied event,
+answer and read is compared with that model at once, and a run stops at the event that is wrong.
+
+One seed has 3 or 4 realms of 1, 3, 4 or 5 nodes, with random site-to-site links and relays, and three phases:
+
+1. 10 to 40 s of faults under appends, retries, reads and builds. At least one uplink is always cut.
+2. All uplinks are cut and a bare majority of each realm is repaired. It must acknowledge an append and replay
+   everything that the realm has ever shown, mirrors included. (A realm with untraceable rollbacks is first repaired
+   whole, because those and an absent minority together exceed the stated bound.)
+3. All nodes are repaired, and one uplink at a time is up for 10 s. Every want, run and taint must end, and every node
+   must replay every event.
+
+Not simulated: sockets, TLS and multiplexing; the background block encoder; the pacer and the link balancer; waiting
+reads; the worker's subscription; restores and forks. Membership changes run with consensus alone. The choice of a peer
+for a snapshot, the loop over forwarding routes and the adoption of a dialed link are simplified stand-ins.
+
+## Cost
+
+| Step | CPU per seed, on a loaded host |
+| --- | --- |
+| First version, 24 seeds. 22% was scrubbing the tail file, and only 3 seeds transferred a sealed block. | 1.8 s |
+| Less scrubbing, but a 256 KiB event now and then, which seals a block; 100 seeds | 1.8 s |
+| Fewer large events, a larger block cache, half the scheduler rounds, a heap ballast (not measured apart); 600 seeds | 1.15 s |
+
+**A mistake that cost five minutes of a shared host.** The first run of 600 seeds grew to 107 GB. The guess was a
+message storm in one seed; a limit on bytes per virtual second never fired, and stays as a check. The cause was
+`t.Cleanup`: a parent test keeps its parallel subtests, and each kept its closure and so its whole run. Eight seeds at a
+time now take about 1.1 GB.
+
+## Planted bugs
+
+`experiments/planted-bugs/run.sh` applies each patch and runs seeds 1 to 40.
+
+| Bug | Seeds that fail | Check |
+| --- | --- | --- |
+| Acknowledge before fsync | 14 | `one order` 9, `durability` 4, `append outcome` 1 |
+| Skip the ID check after a restart | 37 | `one order` 29, `append outcome` 8 |
+| Read without ReadIndex, on the leader only | 2 | `linearizable read` |
+| Vote while known damaged | 35 | `damaged voter` |
+| Commit a watermark held by one node | 24 | `watermark durability` |
+
+Two checks were too weak at first:
+
+- The vote passed all 40 seeds. The check trusted the damage flag in the message, which the bug also omits, and in 40
+  seeds no such vote lost an entry. It now asks the sender's own state.
+- The watermark failed 1 seed. The check opens each mirror as a power loss would leave it, for 3% of the watermarks.
+  It now also runs whenever the nodes' own reports show no majority.
+
+## Faults found
+
+The first 2,200 random seeds found no fault. These three came from reading the code against Linux, and from the directed tests that
+fail each disk operation of a node in turn.
+
+1. **An event log reported data as durable that a failed fsync had dropped.** Linux marks the pages clean. The restarted
+   process read them from the page cache, synced nothing, and a later power loss took them. The WAL handled this; the
+   event log did not. `vfs.Memory` hid it, because its failed sync had no effect. With Linux's behavior in `vfs.Memory`,
+   a realm of one node committed a watermark that no disk held, and an intact follower became known damaged. `Open` now writes
+   the tail file and the unsynced blocks again.
+2. **A node with a permanently unwritable log could run forever.** After a failed fsync in a snapshot fetch, a truncation
+   or a repair, the caller took the error for one of its source and retried. The hint was a wrong simulator: an injected
+   power loss went unnoticed in the same way. The store now checks its logs every 2 s and exits.
+3. **A segment was closed between its write and its fsync.** Linux keeps a writeback error in the inode and may evict an
+   inode that nobody has open. Unsynced segments now stay open, at most 32 per log. This one is argued, not reproduced;
+   its test checks the descriptors.
+
+Not changed: a sector that returns EIO on every read, in the WAL or in the tail file or last segment of the own log,
+keeps the node from starting until its directory is emptied. Taking EIO for damage would let a transient error discard
+an intact WAL.
+
+## Reading against etcd/raft v3.7.0
+
+No mismatch. What was compared:
+
+| Concern | Result |
+| --- | --- |
+| `MsgStorageAppendResp` is delivered before the disk has the entries | Safe. `send` routes every acknowledgement and vote, also the leader's to itself, through the responses that the core holds until the fsync. |
+| A ReadIndex request is repeated with the same context | Safe in this version, which confirms reads by its own counter. A version that keys them by context could confirm a later read with an old heartbeat. |
+| The buffer of `Propose` is reused | Safe: `appendEntry` clones the data. That is not a documented promise, so check it on an upgrade. |
+| `resetProgress` changes the local configuration four times | Each change may commit, but the placeholder keeps the quorum from shrinking. It aborts a transfer to that follower, which the next tick notices. |
+| An acknowledgement is released for an entry that a later term replaced before the write | The same as a delayed message. |
+
+## Tests that their authors corrected
+
+Git has only the corrected version of each, so they were judged by reading and by mutation.
+
+| Test | Verdict |
+| --- | --- |
+| Stalled leader disk | Strict. It fails without the transfer, with a transfer after 8 s, and if apply waits for the local disk. |
+| Node of another realm ID | Strict. It fails if any realm ID is accepted, and if an empty node joins on one answer. It now also requires a commit and the foreign node's unchanged ID. |
+| False damage flag | Too weak: it exempted added nodes forever. The exemption now ends at their first durable confirmation. The check catches an epoch that is sent before it is durable. |
+| Salvage from one survivor | Weaker than its first form: it adds a write and does not require that last event. It matches the limit in `docs/backup.md`, which concerns the loss of a majority. A new test requires every acknowledged event once the realm has been idle for 4 s, and fails without the idle write of the commit index. |
