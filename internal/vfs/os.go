@@ -130,6 +130,27 @@ type osFile struct {
 	fs *OS
 }
 
+// writebackBytes is the unit in which a growing file is written to the disk.
+const writebackBytes = 256 << 10
+
+// WriteAt starts the writeback of each unit that it completes. Left to the next
+// Sync, megabytes would reach the disk at once and delay the WAL's fsyncs.
+func (f *osFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.WriteAt(data, offset)
+	start, end := offset/writebackBytes*writebackBytes, (offset+int64(count))/writebackBytes*writebackBytes
+	if err != nil || start == end {
+		return count, err
+	}
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return count, err
+	}
+	// This call does not wait, so Sync still reports a failed writeback.
+	return count, raw.Control(func(descriptor uintptr) {
+		_ = unix.SyncFileRange(int(descriptor), start, end-start, unix.SYNC_FILE_RANGE_WRITE)
+	})
+}
+
 func (f *osFile) Sync() error {
 	f.fs.waitSyncDelay()
 	raw, err := f.SyscallConn()
