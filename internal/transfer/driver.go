@@ -167,7 +167,9 @@ func exchangeData(ctx context.Context, conn io.ReadWriter, receiver *Receiver, b
 	}
 	sealedBytes, err := receiver.Receive(time.Now(), buffer[:count])
 	if err == nil && sealedBytes > 0 && receiver.options.Pace != nil && !receiver.Done() {
-		return receiver.options.Pace(ctx, sealedBytes)
+		start := time.Now()
+		err = receiver.options.Pace(ctx, sealedBytes)
+		receiver.window.recordPause(start, time.Now())
 	}
 	return err
 }

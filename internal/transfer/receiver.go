@@ -17,7 +17,7 @@ import (
 
 // Sink is a log that receives a transfer, as its only writer. The methods are those of eventlog.Log.
 type Sink interface {
-	// AppendBlock receives both sealed blocks and fragments.
+	// AppendBlock receives one or more consecutive sealed blocks, or a fragment.
 	AppendBlock(raw []byte, verifyChain bool) error
 	End() api.Position
 	MarkAt(position api.Position) (event.Mark, error)
@@ -102,17 +102,19 @@ type repairSink struct {
 func (s *repairSink) End() api.Position { return s.end }
 
 func (s *repairSink) AppendBlock(raw []byte, _ bool) error {
-	header, err := eventlog.ParseHeader(raw)
-	if err != nil {
-		return err
+	for len(raw) > 0 {
+		header, err := eventlog.ParseHeader(raw)
+		if err != nil {
+			return err
+		}
+		if header.Previous.Position != s.end {
+			return fmt.Errorf("%w: received block %v after position %d", codec.ErrMalformed, header.Range(), s.end)
+		}
+		if err := s.RepairBlock(raw[:header.Length]); err != nil {
+			return err
+		}
+		s.end, raw = header.End.Position, raw[header.Length:]
 	}
-	if header.Previous.Position != s.end {
-		return fmt.Errorf("%w: received block %v after position %d", codec.ErrMalformed, header.Range(), s.end)
-	}
-	if err := s.RepairBlock(raw); err != nil {
-		return err
-	}
-	s.end = header.End.Position
 	return nil
 }
 
@@ -140,9 +142,9 @@ func (r *Receiver) Receive(now time.Time, input []byte) (sealedBytes int, err er
 			if item, input = r.input.takeItem(input, peekMessageLength); item != nil {
 				err = r.handleMessage(item[0], codec.NewReader(item[messageHeaderBytes:]))
 			}
-		} else if item, input = r.input.takeItem(input, eventlog.PeekLength); item != nil {
+		} else if item, input = r.takeBlocks(input); item != nil {
 			var isSealed bool
-			if isSealed, err = r.storeBlock(item); isSealed {
+			if isSealed, err = r.storeBlocks(item); isSealed {
 				sealedBytes += len(item)
 			}
 		}
@@ -164,8 +166,28 @@ func (r *Receiver) reportProgress() {
 	}
 }
 
-func (r *Receiver) storeBlock(raw []byte) (isSealed bool, err error) {
-	header, err := eventlog.ParseHeader(raw)
+// maxStoreBytes bounds the blocks of one AppendBlock, which the sink's own readers then receive in one burst.
+const maxStoreBytes = 112 << 10
+
+// takeBlocks returns the next complete blocks of the batch, if any. Storing them
+// together costs one file write, and one network write to each reader of the sink.
+func (r *Receiver) takeBlocks(input []byte) (blocks, rest []byte) {
+	length, limit := 0, min(len(input), r.batchBytes, maxStoreBytes)
+	for next := eventlog.PeekLength(input); len(r.input.partial) == 0 && next <= limit; next += eventlog.PeekLength(input[next:]) {
+		length = next
+	}
+	if length == 0 {
+		return r.input.takeItem(input, eventlog.PeekLength)
+	}
+	return input[:length], input[length:]
+}
+
+func (r *Receiver) storeBlocks(raw []byte) (isSealed bool, err error) {
+	lastBlock := raw
+	for eventlog.PeekLength(lastBlock) < len(lastBlock) {
+		lastBlock = lastBlock[eventlog.PeekLength(lastBlock):]
+	}
+	header, err := eventlog.ParseHeader(lastBlock)
 	if err != nil {
 		return false, err
 	}

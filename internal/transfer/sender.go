@@ -135,6 +135,9 @@ func (s *Sender) refillBuffer(now time.Time, maxBytes int) (output Output) {
 		text := s.failure.Error()
 		s.buffer, s.isFailureQueued = appendMessage(s.buffer, kindFailure, []byte(text[:min(len(text), maxTextBytes)])), true
 	}
+	if len(s.buffer) == 0 && cap(s.buffer) == MaxWriteBytes {
+		bulkBuffers.Put((*[MaxWriteBytes]byte)(s.buffer[:MaxWriteBytes]))
+	}
 	s.buffer = releaseIfLarge(s.buffer)
 	return output
 }
@@ -170,7 +173,12 @@ func (s *Sender) checkAnchor(end api.Position) error {
 	return nil
 }
 
-const batchLengthBytes = 4
+const (
+	batchLengthBytes = 4
+	// minBulkEvents is the least that is worth a pooled buffer. A sender that relays
+	// a catch-up becomes idle after every batch, and would allocate one for each.
+	minBulkEvents = 256
+)
 
 // appendBatchMessage appends a message whose last field, the length of the blocks, is 0.
 func appendBatchMessage(buffer []byte, end api.Position) []byte {
@@ -182,8 +190,11 @@ func (s *Sender) queueBatch(now time.Time, end api.Position, maxBytes int) error
 	if positions.First > positions.Last {
 		return nil
 	}
+	if positions.Last-positions.First >= minBulkEvents && cap(s.buffer) < MaxWriteBytes {
+		s.buffer = bulkBuffers.Get().(*[MaxWriteBytes]byte)[:0]
+	}
 	message := appendBatchMessage(s.buffer, end)
-	batch, last, err := s.source.Log.Export(message, positions, maxBytes)
+	batch, last, err := s.source.Log.Export(message, positions, maxBytes-len(message))
 	if err != nil {
 		return err
 	}

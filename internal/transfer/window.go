@@ -106,6 +106,16 @@ func (w *window) recordIdleSource() {
 	w.peakEstimate = w.sizeBytes
 }
 
+// recordPause discards the running measurements if the receiver's own pause from
+// start to end is most of the round. The window would shrink to the paced rate,
+// and the same bytes would arrive in many more packets.
+func (w *window) recordPause(start, end time.Time) {
+	if end.Sub(start) > (w.baseRoundTrip+schedulingDelay)/2 {
+		w.round.isActive, w.ramp.isActive, w.isDraining = false, false, false
+		w.setSize(max(w.sizeBytes, initialWindowBytes))
+	}
+}
+
 func (w *window) estimateSize(start measurement, now time.Time, endBytes int64) int64 {
 	rate := float64(endBytes-start.startBytes) / max(now.Sub(start.startTime), time.Microsecond).Seconds()
 	return int64(min(windowGain*rate*(w.baseRoundTrip+schedulingDelay).Seconds(), float64(w.maxBytes)))

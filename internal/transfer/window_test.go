@@ -105,3 +105,18 @@ func TestWindowAdaptsToAChangedLink(t *testing.T) {
 		}
 	}
 }
+
+func TestPacedReceiverKeepsGrantingLargeCredits(t *testing.T) {
+	const pacedBytesPerSecond = 500 << 10
+	w, now := newWindow(0, 0), time.Unix(0, 0)
+	for range 100 {
+		totalBytes, isDue := w.grantCredit(now)
+		require.True(t, isDue)
+		byteCount := totalBytes - w.receivedBytes
+		require.GreaterOrEqual(t, byteCount, int64(initialWindowBytes))
+		arrivedAt := now.Add(time.Millisecond)
+		w.recordArrival(arrivedAt, int(byteCount))
+		now = arrivedAt.Add(time.Duration(byteCount) * time.Second / pacedBytesPerSecond)
+		w.recordPause(arrivedAt, now)
+	}
+}

@@ -61,7 +61,7 @@ func (l *Log) Append(events []api.Event) error {
 	})
 }
 
-// AppendBlock appends one block or fragment from Export, with the guarantees of
+// AppendBlock appends consecutive blocks or fragments from Export, with the guarantees of
 // Append. A sealed block must follow the last sealed block; it replaces the tail
 // and is stored verbatim. A fragment must follow End.
 //
@@ -69,15 +69,21 @@ func (l *Log) Append(events []api.Event) error {
 // block is decompressed only with verifyChain, which checks that its events
 // produce its end hash and begin with the tail.
 func (l *Log) AppendBlock(raw []byte, verifyChain bool) error {
-	header, err := parseSingleHeader(raw)
-	if err != nil {
-		return err
-	}
 	return l.runTransaction(func(t *transaction) error {
-		if header.IsSealed {
-			return t.appendSealed(raw, header, verifyChain)
+		for {
+			header, err := ParseHeader(raw)
+			if err != nil {
+				return err
+			}
+			if header.IsSealed {
+				err = t.appendSealed(raw[:header.Length], header, verifyChain)
+			} else {
+				err = t.appendFragment(header)
+			}
+			if raw = raw[header.Length:]; err != nil || len(raw) == 0 {
+				return err
+			}
 		}
-		return t.appendFragment(header)
 	})
 }
 
