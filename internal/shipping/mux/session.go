@@ -65,7 +65,7 @@ func NewSession(conn net.Conn, options Options) *Session {
 	if options.Dialed {
 		start = yamux.Client
 	}
-	session, err := start(metered, config)
+	session, err := start(&frameConn{Conn: metered}, config)
 	if err != nil {
 		panic(err) // Only an invalid config fails.
 	}

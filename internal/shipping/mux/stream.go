@@ -21,6 +21,8 @@ const (
 	minFrameBytes   = 2 << 10
 	maxFrameBytes   = 64 << 10
 	framesPerSecond = 64
+	// messageFrameBytes keeps a node's report on 200 mirrors in one frame.
+	messageFrameBytes = 16 << 10
 	// stalledReadTimeout is how long a closed stream waits for the rest of a frame.
 	stalledReadTimeout = 300 * time.Millisecond
 	messageBufferBytes = 1024
@@ -86,7 +88,7 @@ func (s *Stream) interruptStalledRead() {
 
 // WriteMessage writes message with a length prefix.
 func (s *Stream) WriteMessage(message []byte) error {
-	_, err := s.Write(codec.AppendBytes(nil, message))
+	_, err := writeChunks(codec.AppendBytes(nil, message), messageFrameBytes, s.raw.Write)
 	return err
 }
 
