@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// The pause between steps grows with their cost, which bounds the coordinator's share of a core.
+	// The pause between steps grows with their cost, which bounds the coordinator's
+	// share of a core and the rate of its reports.
 	minStepPause       = 2 * time.Millisecond
-	stepPausePerMirror = 100 * time.Microsecond
+	stepPausePerMirror = 500 * time.Microsecond
+	maxStepPause       = 30 * time.Millisecond
 	// sampleInterval spaces the figures that change all the time. If every step
 	// reported them, each report would cause the next.
 	sampleInterval = 250 * time.Millisecond
@@ -53,7 +55,7 @@ func (c *coordinator) run(ctx context.Context) {
 	for {
 		originsChanged, consensusChanged := c.store.OriginsChanged(), c.store.Consensus().Changed()
 		timer.Reset(time.Until(c.step(ctx, time.Now())))
-		if notify.Sleep(ctx, minStepPause+stepPausePerMirror*time.Duration(len(c.mirrors.list()))) != nil {
+		if notify.Sleep(ctx, min(minStepPause+stepPausePerMirror*time.Duration(len(c.mirrors.list())), maxStepPause)) != nil {
 			return
 		}
 		select {
@@ -86,15 +88,16 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	if move, found := c.balancer.Step(now, view); found {
 		c.links.requestMove(move)
 	}
-	c.pacer.Step(now, plan.LoadSample{
+	c.pacer.Step(now, view, plan.LoadSample{
 		SyncLatency: status.SyncLatency, CommitLatency: status.CommitLatency,
 		CommitIndex: uint64(status.CommitIndex), AppliedIndex: uint64(status.AppliedIndex),
 		End: c.store.OwnLog().End(), PacedBytes: c.throttle.pacedBytes.Load(),
-		CatchingUpPeers: view.CountCatchingUpPeers(), RealmCongested: view.IsRealmCongested(status.Leader),
+		Leader: status.Leader, TransferCount: c.throttle.countTransfers(now),
 	})
 	c.throttle.setRate(c.pacer.Rate())
-	if sampleDue && view.Local.CatchingUp {
-		slog.Debug("catching up", "limit_bytes_per_second", int(c.pacer.Rate()), "congested", view.Local.Congested, "sync_latency", status.SyncLatency, "commit_latency", status.CommitLatency)
+	pacing := c.pacer.Report()
+	if sampleDue && pacing.RealmRate > 0 {
+		slog.Debug("catching up", "limit_bytes_per_second", pacing.RealmRate, "congested", pacing.Congested, "sync_latency", status.SyncLatency, "commit_latency", status.CommitLatency)
 	}
 	if sampleDue {
 		c.sampleStatus(now)
@@ -102,7 +105,7 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	c.publishReport(now, view.Local, sampleDue)
 
 	next := c.publishedAt.Add(plan.ReportInterval)
-	if view.Local.CatchingUp || view.CountCatchingUpPeers() > 0 {
+	if pacing.RealmRate > 0 {
 		next = now.Add(plan.PacerInterval)
 	} else if len(view.Local.Links) > 0 {
 		next = c.sampledAt.Add(sampleInterval)
@@ -117,7 +120,7 @@ func (c *coordinator) buildView(ctx context.Context, now time.Time, status *cons
 	origins, peers := replica.ListOrigins(c.store), c.peers.listReports()
 	local := &plan.Report{
 		Node: c.config.Node, BootEpoch: status.BootEpoch, AppliedIndex: c.appliedIndex,
-		CatchingUp: c.pacer.IsCatchingUp(), Congested: c.pacer.IsCongested(),
+		Pacing: c.pacer.Report(),
 	}
 	local.Removing, local.Excluded = c.membership.listNames()
 	for _, origin := range origins {

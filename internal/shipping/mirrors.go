@@ -32,6 +32,8 @@ type mirrorSet struct {
 	byOrigin map[string]*mirror
 	// sorted is replaced, never modified.
 	sorted []*mirror
+	// nextBacklogIndex is where runSyncs continues its search for a mirror with a backlog.
+	nextBacklogIndex int
 }
 
 func newMirrorSet(shipper *Shipper) *mirrorSet {
@@ -79,6 +81,25 @@ func (s *mirrorSet) buildReports() []plan.MirrorReport {
 	return reports
 }
 
+// selectDueMirrors returns the mirrors of the next sync round: all that are current,
+// and of those with a backlog only the next in turn, which spreads their cost evenly.
+func (s *mirrorSet) selectDueMirrors(now time.Time) (due []*mirror) {
+	mirrors, firstIndex, includesBacklog := s.list(), s.nextBacklogIndex, false
+	for offset := range mirrors {
+		index := (firstIndex + offset) % len(mirrors)
+		switch mirror := mirrors[index]; {
+		case !mirror.NeedsSync(now):
+		case !mirror.HasBacklog.Load():
+			due = append(due, mirror)
+		case includesBacklog:
+			mirror.requestSync()
+		default:
+			due, includesBacklog, s.nextBacklogIndex = append(due, mirror), true, index+1
+		}
+	}
+	return due
+}
+
 // runSyncs syncs, in rounds, all mirrors that have grown. A failed sync is never retried.
 func (s *mirrorSet) runSyncs(ctx context.Context) error {
 	for {
@@ -90,11 +111,9 @@ func (s *mirrorSet) runSyncs(ctx context.Context) error {
 		var round errgroup.Group
 		round.SetLimit(syncConcurrency)
 		start, duration := time.Now(), time.Duration(0)
-		for _, mirror := range s.list() {
-			if mirror.NeedsSync(start) {
-				round.Go(mirror.syncLog)
-				duration += syncRoundPerMirror
-			}
+		for _, mirror := range s.selectDueMirrors(start) {
+			round.Go(mirror.syncLog)
+			duration += syncRoundPerMirror
 		}
 		if err := round.Wait(); err != nil && ctx.Err() == nil {
 			return err

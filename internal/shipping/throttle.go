@@ -3,6 +3,7 @@ package shipping
 import (
 	"context"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	liveBurstBytes     = 512 << 10
 	// turnBytes is the most that one transfer gets before the others have their turn.
 	turnBytes = 256 << 10
+	// activityTime is how long a transfer counts as catching up after a turn.
+	activityTime = time.Second
 )
 
 // throttle applies the rate of a plan.Pacer to the transfers of a node. Waiters
@@ -27,6 +30,8 @@ type throttle struct {
 	sending, receiving *rate.Limiter
 	// pacedBytes counts the bytes beyond the transfers' own allowances.
 	pacedBytes atomic.Uint64
+	// activeUntil maps the allowance of each transfer that draws on a shared limiter to the end of its activity.
+	activeUntil sync.Map
 	// cores has an element for each transfer that is storing a backlog. Some cores
 	// stay free: with none, Go polls the network only every 10 ms, and each step of
 	// a live append waits that long. Feedback on the rate is too slow to prevent it.
@@ -36,13 +41,25 @@ type throttle struct {
 func newThrottle() *throttle {
 	return &throttle{
 		sending: rate.NewLimiter(plan.MinCatchUpRate, turnBytes), receiving: rate.NewLimiter(plan.MinCatchUpRate, turnBytes),
-		cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4)),
+		cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
 
 func (t *throttle) setRate(bytesPerSecond float64) {
 	t.sending.SetLimit(rate.Limit(bytesPerSecond))
 	t.receiving.SetLimit(rate.Limit(bytesPerSecond))
+}
+
+// countTransfers returns the count of transfers that are catching up.
+func (t *throttle) countTransfers(now time.Time) (count int) {
+	for allowance, until := range t.activeUntil.Range {
+		if now.Before(until.(time.Time)) {
+			count++
+		} else {
+			t.activeUntil.CompareAndDelete(allowance, until)
+		}
+	}
+	return count
 }
 
 // newPace returns the Pace option of one transfer, which draws on shared. It has no
@@ -55,7 +72,9 @@ func (t *throttle) newPace(shared *rate.Limiter, hasBacklog *atomic.Bool) func(c
 			if !hasBacklog.Load() && allowance.AllowN(time.Now(), count) {
 				continue
 			}
-			if err := shared.WaitN(ctx, count); err != nil {
+			t.activeUntil.Store(allowance, time.Now().Add(rate.InfDuration))
+			err := shared.WaitN(ctx, count)
+			if t.activeUntil.Store(allowance, time.Now().Add(activityTime)); err != nil {
 				return err
 			}
 			t.pacedBytes.Add(uint64(count))

@@ -23,7 +23,8 @@ type Gossip struct {
 func (g *Gossip) Encode() []byte {
 	buffer := append(make([]byte, 0, 256+64*len(g.Mirrors)), formatVersion)
 	buffer = appendNumbers(codec.AppendBytes(buffer, g.Node), g.BootEpoch, g.AppliedIndex)
-	buffer = appendFlags(buffer, g.HasQuorum, g.Whole, g.Eligible, g.CatchingUp, g.Congested)
+	buffer = appendFlags(buffer, g.HasQuorum, g.Whole, g.Eligible, g.Pacing.Saturated, g.Pacing.Congested)
+	buffer = appendNumbers(buffer, g.Pacing.TransferCount, g.Pacing.RealmRate, uint64(g.Pacing.CommitBaseline))
 	buffer = appendList(buffer, g.Removing, codec.AppendBytes)
 	buffer = appendList(buffer, g.Excluded, codec.AppendBytes)
 	buffer = appendList(buffer, g.Mirrors, appendMirror)
@@ -37,7 +38,11 @@ func DecodeGossip(data []byte) (Gossip, error) {
 		return Gossip{
 			Report: Report{
 				Node: reader.Text(), BootEpoch: reader.Uvarint(), AppliedIndex: reader.Uvarint(),
-				HasQuorum: reader.Bool(), Whole: reader.Bool(), Eligible: reader.Bool(), CatchingUp: reader.Bool(), Congested: reader.Bool(),
+				HasQuorum: reader.Bool(), Whole: reader.Bool(), Eligible: reader.Bool(),
+				Pacing: PacingReport{
+					Saturated: reader.Bool(), Congested: reader.Bool(), TransferCount: reader.Uvarint(),
+					RealmRate: reader.Uvarint(), CommitBaseline: time.Duration(reader.Uvarint()),
+				},
 				Removing: readList(reader, (*codec.Reader).Text), Excluded: readList(reader, (*codec.Reader).Text),
 				Mirrors: readList(reader, readMirror), Links: readList(reader, readLink),
 			},

@@ -14,7 +14,7 @@ var (
 	sampleOffers        = []Offer{{Origin: "site", End: 7, Distance: 2}}
 	sampleAdvertisement = Advertisement{HasQuorum: true, Incarnation: "i", Confirmed: 3, Offers: sampleOffers, Contacts: sampleContacts}
 	sampleGossip        = Gossip{Contacts: ContactLists{Origins: sampleContacts}, Report: Report{
-		Node: "a", BootEpoch: 1, AppliedIndex: 2, HasQuorum: true, Eligible: true, Congested: true,
+		Node: "a", BootEpoch: 1, AppliedIndex: 2, HasQuorum: true, Eligible: true, Pacing: PacingReport{TransferCount: 3, Congested: true, RealmRate: 1 << 30},
 		Removing: []string{"b"}, Excluded: []string{"c"},
 		Mirrors: []MirrorReport{{Origin: "site", Generation: 3, End: 6, Durable: makeMark(1, 5), Verified: 4, Receiving: true}},
 		Links:   []LinkReport{{LinkID: LinkID{Realm: "hq", Dialed: true, Serial: 10}, Open: true, Suspect: true, Offers: sampleOffers}},

@@ -10,12 +10,16 @@ import (
 const (
 	// PacerInterval is how often Pacer.Step expects to be called during catch-up.
 	PacerInterval = 100 * time.Millisecond
-	// MinCatchUpRate (bytes per second) keeps live load from starving catch-up. It
-	// fills one link of 50 Mbit/s, and is divided among the nodes that are catching up.
+	// MinCatchUpRate is the least bytes per second of a realm's catch-up, which keeps
+	// live load from starving it. It fills one link of 50 Mbit/s.
 	MinCatchUpRate = 8 << 20
 
-	rateIncrease = 1.15
-	rateDecrease = 0.7
+	// Factors of the rate per step. The fast increase applies until the first
+	// congestion, and then below fastIncreaseShare of the average rate.
+	fastRateIncrease  = 1.15
+	fastIncreaseShare = 0.7
+	rateIncrease      = 1.02
+	rateDecrease      = 0.9
 	// A latency is high above latencyFactor times its baseline plus latencySlack.
 	latencyFactor = 1.5
 	latencySlack  = 2 * time.Millisecond
@@ -28,12 +32,27 @@ const (
 	// and at MinCatchUpRate, where catch-up is unlikely to be the cause.
 	idleBaselineTime  = 4 * time.Second
 	floorBaselineTime = 10 * time.Second
-	// catchUpPause without paced bytes ends a catch-up.
-	catchUpPause = time.Second
+	averageRateTime   = 5 * time.Second
 )
 
-// LoadSample is the state of a node's live work.
+// PacingReport is a node's part in pacing the realm's catch-up.
+type PacingReport struct {
+	// TransferCount is the count of the node's transfers that have a backlog.
+	TransferCount uint64
+	// Saturated is true if they use most of the node's rate.
+	Saturated bool
+	// Congested is true while the node's live work is slower than without catch-up.
+	Congested bool
+	// RealmRate is the bytes per second for all transfers of the realm, and 0 without a catch-up.
+	RealmRate uint64
+	// CommitBaseline is the commit latency without catch-up. Followers copy it, for the case that they become leader.
+	CommitBaseline time.Duration
+}
+
+// LoadSample is the state of a node's live work and transfers.
 type LoadSample struct {
+	// Leader is the name of the realm's leader, if one is known.
+	Leader string
 	// SyncLatency and CommitLatency are recent averages. They are ignored unless
 	// CommitIndex has changed, because an idle node does not update them.
 	SyncLatency, CommitLatency time.Duration
@@ -41,42 +60,43 @@ type LoadSample struct {
 	// End is the end of the realm's own log.
 	End api.Position
 	// PacedBytes is the cumulative count of catch-up bytes on this node.
-	PacedBytes uint64
-	// CatchingUpPeers is View.CountCatchingUpPeers, and RealmCongested is View.IsRealmCongested.
-	CatchingUpPeers int
-	RealmCongested  bool
+	PacedBytes    uint64
+	TransferCount int
 }
 
-// Pacer sets a node's catch-up rate by feedback. It learns the latency of live
-// work while there is no catch-up. During one, it raises the rate until the
-// latency exceeds that baseline, and lowers it while it does. The zero value is
-// ready to use.
+// Pacer sets the catch-up rate by feedback. It learns the latency of live work
+// while there is no catch-up. During one, it raises the rate until the latency
+// exceeds that baseline, and lowers it while it does.
+//
+// The leader decides on one rate for the realm, and each node takes the share of
+// its transfers, so an origin's rate does not depend on the node that receives
+// it. The zero value is ready to use.
 type Pacer struct {
 	previous   LoadSample
 	previousAt time.Time
-	activeAt   time.Time
 	appendedAt time.Time
-	baselines  [2]float64
-	// rate is for the whole realm, and 0 without a catch-up.
-	rate      float64
-	congested bool
+	// The baselines are in nanoseconds, and 0 until the first sample.
+	syncBaseline, commitBaseline float64
+	// averageRate is that of the realm since the first congestion.
+	averageRate float64
+	report      PacingReport
+	// share is this node's fraction of the realm's rate.
+	share float64
 }
 
 // Rate returns this node's allowed catch-up bytes per second.
 func (p *Pacer) Rate() float64 {
-	return max(p.rate, MinCatchUpRate) / float64(1+p.previous.CatchingUpPeers)
+	if p.report.RealmRate == 0 {
+		return MinCatchUpRate
+	}
+	return float64(p.report.RealmRate) * p.share
 }
 
-// IsCongested reports whether this node's live work is slower than its baseline during a catch-up.
-func (p *Pacer) IsCongested() bool { return p.congested }
-
-// IsCatchingUp reports whether this node had recently paced a transfer at the last Step.
-func (p *Pacer) IsCatchingUp() bool {
-	return p.rate != 0 && p.previousAt.Sub(p.activeAt) < catchUpPause
-}
+// Report returns the state at the last Step.
+func (p *Pacer) Report() PacingReport { return p.report }
 
 // Step adjusts the rate. It ignores a call within PacerInterval of the last.
-func (p *Pacer) Step(now time.Time, sample LoadSample) {
+func (p *Pacer) Step(now time.Time, view *View, sample LoadSample) {
 	elapsed := now.Sub(p.previousAt)
 	if elapsed < PacerInterval {
 		return
@@ -87,76 +107,86 @@ func (p *Pacer) Step(now time.Time, sample LoadSample) {
 		p.appendedAt = now
 	}
 	p.previous, p.previousAt = sample, now
-	if usedRate > 0 {
-		p.activeAt = now
+	p.report.TransferCount, p.report.Saturated = uint64(sample.TransferCount), usedRate > p.Rate()*3/4
+	p.report.Congested = hasLiveWork && p.exceedsBaselines(sample, sample.Leader == view.Local.Node) || sample.CommitIndex > sample.AppliedIndex+maxApplyLag
+
+	realm, baselineTime := view.sumPacing(p.report, sample.Leader), floorBaselineTime
+	if realm.TransferCount == 0 {
+		p.report, p.averageRate, baselineTime = PacingReport{}, 0, idleBaselineTime
+	} else {
+		p.updateRate(realm, elapsed)
 	}
-	if now.Sub(p.activeAt) >= catchUpPause && sample.CatchingUpPeers == 0 {
-		p.rate, p.congested = 0, false
-		if hasLiveWork {
-			p.updateBaselines(sample, elapsed, idleBaselineTime)
-		}
-		return
+	if hasLiveWork && p.report.RealmRate <= MinCatchUpRate {
+		updateAverage(&p.syncBaseline, float64(sample.SyncLatency), elapsed, baselineTime)
+		updateAverage(&p.commitBaseline, float64(sample.CommitLatency), elapsed, baselineTime)
 	}
-	p.congested = hasLiveWork && p.exceedsBaselines(sample) || sample.CommitIndex > sample.AppliedIndex+maxApplyLag
-	// Nodes that catch up together follow one signal, which keeps their shares equal.
-	switch p.rate = max(p.rate, MinCatchUpRate); {
-	case p.congested && sample.CatchingUpPeers == 0 || sample.RealmCongested:
-		p.rate = max(MinCatchUpRate, p.rate*rateDecrease)
-	case usedRate > p.Rate()*3/4:
-		p.rate *= rateIncrease
+	if realm.CommitBaseline > 0 {
+		p.commitBaseline = float64(realm.CommitBaseline)
 	}
-	if hasLiveWork && p.rate == MinCatchUpRate {
-		p.updateBaselines(sample, elapsed, floorBaselineTime)
+	if realm.TransferCount > 0 {
+		p.report.CommitBaseline = time.Duration(p.commitBaseline)
 	}
 }
 
-func (s LoadSample) listLatencies() [2]time.Duration {
-	return [2]time.Duration{s.SyncLatency, s.CommitLatency}
+func (p *Pacer) updateRate(realm PacingReport, elapsed time.Duration) {
+	rate := float64(max(p.report.RealmRate, MinCatchUpRate))
+	// Congestion near the minimum is the cost of reconnecting, and says nothing about the capacity.
+	if p.averageRate > 0 || realm.Congested && rate > 4*MinCatchUpRate {
+		updateAverage(&p.averageRate, rate, elapsed, averageRateTime)
+	}
+	switch {
+	case realm.RealmRate > 0:
+		rate = float64(realm.RealmRate)
+	case realm.Congested:
+		rate *= rateDecrease
+	case !realm.Saturated:
+	case p.averageRate == 0 || rate < fastIncreaseShare*p.averageRate:
+		rate *= fastRateIncrease
+	default:
+		rate *= rateIncrease
+	}
+	rate = rate
+	p.report.RealmRate = uint64(max(rate, MinCatchUpRate))
+	p.share = float64(max(p.report.TransferCount, 1)) / float64(realm.TransferCount)
 }
 
-func (p *Pacer) exceedsBaselines(sample LoadSample) bool {
+// exceedsBaselines ignores the commit latency of a follower, which may propose
+// nothing but the watermarks of the catch-up, and then has no baseline for it.
+func (p *Pacer) exceedsBaselines(sample LoadSample, isLeader bool) bool {
 	slack := latencySlack
 	if p.previousAt.Sub(p.appendedAt) > appendPause {
 		slack = idleLatencySlack
 	}
-	for index, latency := range sample.listLatencies() {
-		if latency > time.Duration(latencyFactor*p.baselines[index])+slack {
-			return true
-		}
-	}
-	return false
+	return sample.SyncLatency > time.Duration(latencyFactor*p.syncBaseline)+slack ||
+		isLeader && sample.CommitLatency > time.Duration(latencyFactor*p.commitBaseline)+slack
 }
 
-func (p *Pacer) updateBaselines(sample LoadSample, elapsed, timeConstant time.Duration) {
-	weight := 1 - math.Exp(-elapsed.Seconds()/timeConstant.Seconds())
-	for index, latency := range sample.listLatencies() {
-		if p.baselines[index] == 0 {
-			p.baselines[index] = float64(latency)
-		}
-		p.baselines[index] += weight * (float64(latency) - p.baselines[index])
+// updateAverage adds a sample to an exponential moving average, which starts at its first sample.
+func updateAverage(average *float64, sample float64, elapsed, timeConstant time.Duration) {
+	if *average == 0 {
+		*average = sample
 	}
+	*average += (1 - math.Exp(-elapsed.Seconds()/timeConstant.Seconds())) * (sample - *average)
 }
 
-// CountCatchingUpPeers returns the count of other nodes that pace a transfer.
-func (v *View) CountCatchingUpPeers() (count int) {
+// sumPacing combines local with the peers' reports. The result is Congested if
+// congestion slows commits: on the node leader, or on so many nodes that every
+// majority includes one. RealmRate and CommitBaseline are 0 unless a peer leads.
+func (v *View) sumPacing(local PacingReport, leader string) (realm PacingReport) {
+	congestedCount := 0
 	for _, report := range v.Reports {
-		if report.CatchingUp && report != v.Local {
-			count++
+		pacing := report.Pacing
+		if report == v.Local {
+			pacing = local
+		} else if report.Node == leader {
+			realm.RealmRate, realm.CommitBaseline = pacing.RealmRate, pacing.CommitBaseline
+		}
+		realm.TransferCount += pacing.TransferCount
+		realm.Saturated = realm.Saturated || pacing.Saturated
+		if pacing.Congested {
+			congestedCount++
+			realm.Congested = realm.Congested || report.Node == leader || 2*congestedCount >= len(v.Reports)
 		}
 	}
-	return count
-}
-
-// IsRealmCongested reports whether congestion slows commits: on the node leader,
-// or on so many nodes that every majority includes one.
-func (v *View) IsRealmCongested(leader string) bool {
-	count := 0
-	for _, report := range v.Reports {
-		if report.Congested {
-			if count++; report.Node == leader {
-				return true
-			}
-		}
-	}
-	return 2*count >= len(v.Reports)
+	return realm
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
 )
 
 // runPacer returns the mean rate of a catch-up of one minute, and the share of it
@@ -12,12 +14,14 @@ import (
 func runPacer(baseline time.Duration, latencyAt func(rate float64) time.Duration) (meanRate, slowShare float64) {
 	const idleSteps, catchUpSteps = 100, 600
 	var pacer Pacer
-	sample := LoadSample{SyncLatency: baseline, CommitLatency: baseline}
+	sample := LoadSample{SyncLatency: baseline, CommitLatency: baseline, Leader: "a"}
+	view := makeView(makeReports(0), 0)
 	for step := range idleSteps + catchUpSteps {
 		sample.CommitIndex++
 		sample.End++
 		sample.AppliedIndex++
 		if step >= idleSteps {
+			sample.TransferCount = 1
 			sample.PacedBytes += uint64(pacer.Rate() * PacerInterval.Seconds())
 			sample.CommitLatency = latencyAt(pacer.Rate())
 			meanRate += pacer.Rate() / catchUpSteps
@@ -25,7 +29,7 @@ func runPacer(baseline time.Duration, latencyAt func(rate float64) time.Duration
 				slowShare += 1.0 / catchUpSteps
 			}
 		}
-		pacer.Step(startTime.Add(time.Duration(step)*PacerInterval), sample)
+		pacer.Step(startTime.Add(time.Duration(step)*PacerInterval), view, sample)
 	}
 	return meanRate, slowShare
 }
@@ -50,9 +54,34 @@ func TestPacerRecoversFromSlownessThatCatchUpDidNotCause(t *testing.T) {
 
 func TestRealmIsCongestedIfCommitsMustWaitForACongestedNode(t *testing.T) {
 	reports := makeReports(0, 0, 0, 0, 0)
-	reports[1].Congested, reports[2].Congested = true, true
-	require.False(t, makeView(reports, 0).IsRealmCongested("e"))
-	require.True(t, makeView(reports, 0).IsRealmCongested("b"))
-	reports[3].Congested = true
-	require.True(t, makeView(reports, 0).IsRealmCongested("e"))
+	isCongested := func(leader string) bool { return makeView(reports, 0).sumPacing(PacingReport{}, leader).Congested }
+	reports[1].Pacing.Congested, reports[2].Pacing.Congested = true, true
+	require.False(t, isCongested("e"))
+	require.True(t, isCongested("b"))
+	reports[3].Pacing.Congested = true
+	require.True(t, isCongested("e"))
+}
+
+func TestTransfersGetEqualRatesOnNodesWithUnequalLinksAndLatencies(t *testing.T) {
+	const capacity = 100 << 20
+	reports, pacers, transferCounts := makeReports(0, 0, 0), make([]Pacer, 3), []int{0, 2, 8}
+	pacedBytes, totalRate := make([]uint64, 3), 0.0
+	for step := range uint64(600) {
+		for index := range pacers {
+			sample := LoadSample{Leader: "a", SyncLatency: time.Millisecond, CommitIndex: step, AppliedIndex: step, End: api.Position(step)}
+			if index == 0 {
+				sample.CommitLatency = time.Duration(float64(10*time.Millisecond) * max(1, 1.7*totalRate/capacity))
+			} else if step >= 100 {
+				// A follower's first proposals are the watermarks of the catch-up.
+				pacedBytes[index] += uint64(pacers[index].Rate() * PacerInterval.Seconds())
+				sample.CommitLatency, sample.TransferCount, sample.PacedBytes = 30*time.Millisecond, transferCounts[index], pacedBytes[index]
+			}
+			pacers[index].Step(startTime.Add(time.Duration(step)*PacerInterval), makeView(reports, index), sample)
+			reports[index].Pacing = pacers[index].Report()
+		}
+		if totalRate = pacers[1].Rate() + pacers[2].Rate(); step > 150 {
+			require.InEpsilon(t, pacers[1].Rate()/2, pacers[2].Rate()/8, 0.001)
+			require.InEpsilon(t, capacity, totalRate, 0.2)
+		}
+	}
 }

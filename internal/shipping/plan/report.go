@@ -21,10 +21,7 @@ type Report struct {
 	Whole bool
 	// Eligible is true if the node can carry a link without degrading it.
 	Eligible bool
-	// CatchingUp is true while the node paces a transfer.
-	CatchingUp bool
-	// Congested is true while the node's live work is slower than without catch-up.
-	Congested bool
+	Pacing   PacingReport
 	// Removing lists the members that this node is about to remove, and Excluded
 	// those that its watermark proposals no longer depend on.
 	Removing, Excluded []string

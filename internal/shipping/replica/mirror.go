@@ -16,7 +16,7 @@ import (
 )
 
 // backlogSyncInterval applies to a mirror with a backlog. Each sync also decodes and hashes a block.
-const backlogSyncInterval = 200 * time.Millisecond
+const backlogSyncInterval = 2 * time.Second
 
 // Mirror is the state of one node's copy of an origin. StartAttempt and
 // FailAttempt are for its one writer. The other methods are safe for concurrent use.
