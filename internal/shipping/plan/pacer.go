@@ -22,7 +22,7 @@ const (
 	rateDecrease      = 0.9
 	// A latency is high above latencyFactor times its baseline plus latencySlack.
 	latencyFactor = 1.5
-	latencySlack  = 2 * time.Millisecond
+	latencySlack  = time.Millisecond
 	// After appendPause without an append, only Raft's own messages need protection.
 	appendPause      = 3 * time.Second
 	idleLatencySlack = 40 * time.Millisecond
@@ -145,7 +145,6 @@ func (p *Pacer) updateRate(realm PacingReport, elapsed time.Duration) {
 	default:
 		rate *= rateIncrease
 	}
-	rate = rate
 	p.report.RealmRate = uint64(max(rate, MinCatchUpRate))
 	p.share = float64(max(p.report.TransferCount, 1)) / float64(realm.TransferCount)
 }
