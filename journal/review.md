@@ -16,6 +16,7 @@ Each fault in the next table has a test that failed before its fix.
 | An older revocation list undid revocations | Its number was ignored | It is refused, but only until the node restarts |
 | Clients sent tokens to a revoked node | They checked the host name only | Each handshake reads the list |
 | A consumer skipped events after `fork resolve` | A cursor is only a number | The event's commit time is saved with it and compared on resume |
+| A fenced site that reconnected was ignored without any log line | Its link is never chosen as a source, so no transfer fails | One warning per link |
 
 ## Choices
 
@@ -47,9 +48,10 @@ has read. One page that examines 5,000 entries of a mirror, median of five reque
 
 The first start had written the events itself; the others followed a restart. A filter on a final state still reads each entry.
 
-At 50 wants/s a want cost the leader of three nodes 5.5 ms of CPU and each follower 2.6 to 2.9 ms, half of it in the kernel.
-The fold and the scheduler were 17% of the leader's profile, which had only 81 samples. The suspected hot spot in the
-orchestrator was not there: a want takes five commits, and at this rate they are rarely grouped. Nothing was changed.
+At 50 wants/s, with five nodes, 20 workers and 200 live runs, a want cost the leader 12.8 ms of CPU and each follower 4.7 ms,
+half of it in the kernel (load average 80 to 150). With three nodes and one worker it was 5.5 and 2.7 ms. The fold and the
+scheduler were 10% of the leader's profile, system calls 22% and the Go scheduler 19%. The suspected hot spot in the
+orchestrator was not there: a want takes five or six commits, and at this rate few can be grouped. Nothing was changed.
 
 ## Left as it is
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,7 @@ type linkHandler struct {
 	// relayedContacts is what Advertise last returned, at relayedAt.
 	relayedContacts []plan.Contact
 	relayedAt       time.Time
+	fenceWarning    sync.Once
 }
 
 func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
@@ -63,6 +65,11 @@ func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
 func (h *linkHandler) HandleChange(carried *link.Link) {
 	h.mirrors.addOrigin(carried.ID.Realm)
 	h.recordContact(carried)
+	if h.isFenced(carried) {
+		h.fenceWarning.Do(func() {
+			slog.Warn("cannot copy a mirror over this link", "origin", carried.ID.Realm, "remote_node", carried.Remote.Node, "error", errFenced)
+		})
+	}
 	h.requestStep()
 }
 
