@@ -6,11 +6,11 @@ set the targets. A search for better settings moved most of those baselines agai
 | Best peer | First measurements | After the search | Configuration |
 | --- | --- | --- | --- |
 | Catch-up, events/s | 13,000 | 196,000 | NATS with one mirror per site |
-| Appends/s | 30,000 | 54,000 | NATS with 10 streams and 4,096 in flight |
+| Appends/s | 30,000 | 54,000; 72,000 in a loaded run of 4 s | NATS with 10 streams and 4,096 in flight |
 | p99 at 750/s, ms | 4 to 5 | 3.0 | NATS with 1 or 5 streams |
 | p99 at 10,000/s, ms | 20 to 39 | 9.5 | etcd with one put per append |
 | CPU seconds per million | 260 to 290 | 101 (loaded) | NATS with `GOMAXPROCS=1` |
-| Replay, events/s | 330,000 | 295,000 (loaded) | NATS, ordered consumer |
+| Replay, events/s | 330,000 | 292,000 to 367,000 (loaded) | NATS, ordered consumer |
 | Bytes per event | 400 | 121 | NATS with S2 compression |
 
 ## The search
