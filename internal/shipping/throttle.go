@@ -18,10 +18,10 @@ const (
 	// never waits for those that are catching up.
 	liveBytesPerSecond = 256 << 10
 	liveBurstBytes     = 512 << 10
-	// turnBytes is the most that one transfer gets before the others have their turn.
+	// turnBytes is what one transfer gets before the others have their turn.
 	turnBytes = 256 << 10
 	// activityTime is how long a transfer counts as catching up after a turn.
-	activityTime = time.Second
+	activityTime = 2 * time.Second
 )
 
 // throttle applies the rate of a plan.Pacer to the transfers of a node. Waiters
@@ -66,18 +66,19 @@ func (t *throttle) countTransfers(now time.Time) (count int) {
 // allowance of its own while hasBacklog is set.
 func (t *throttle) newPace(shared *rate.Limiter, hasBacklog *atomic.Bool) func(context.Context, int) error {
 	allowance := rate.NewLimiter(liveBytesPerSecond, liveBurstBytes)
+	// unusedBytes is the rest of the last turn. Whole turns keep the shares independent of the sizes of reads.
+	unusedBytes := 0
 	return func(ctx context.Context, byteCount int) error {
-		for ; byteCount > 0; byteCount -= turnBytes {
-			count := min(byteCount, turnBytes)
-			if !hasBacklog.Load() && allowance.AllowN(time.Now(), count) {
-				continue
-			}
+		if !hasBacklog.Load() && allowance.AllowN(time.Now(), byteCount) {
+			return nil
+		}
+		for unusedBytes -= byteCount; unusedBytes < 0; unusedBytes += turnBytes {
 			t.activeUntil.Store(allowance, time.Now().Add(rate.InfDuration))
-			err := shared.WaitN(ctx, count)
+			err := shared.WaitN(ctx, turnBytes)
 			if t.activeUntil.Store(allowance, time.Now().Add(activityTime)); err != nil {
 				return err
 			}
-			t.pacedBytes.Add(uint64(count))
+			t.pacedBytes.Add(turnBytes)
 		}
 		return nil
 	}
