@@ -9,8 +9,8 @@ import (
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
-// maxApplyBytes bounds the entries of one TaskApply.
-const maxApplyBytes = 1 << 20
+// maxApplyBytes bounds the entries of one TaskApply, whose proposals are answered together at its end.
+const maxApplyBytes = pipelinedBytes
 
 // TaskKind names the method of the state machine that a Task calls.
 type TaskKind int

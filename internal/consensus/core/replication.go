@@ -122,11 +122,11 @@ func (c *Core) receiveForward(follower *peer, forward *wire.Forward) {
 }
 
 // canAppendEntry is the group commit rule: an entry holds whatever arrived while
-// the previous one was being committed, and only a full one does not wait.
+// the previous one was being committed, and only a large one does not wait.
 func (c *Core) canAppendEntry() bool {
-	isFull := c.proposals.waitingBytes+c.leadership.forwardedBytes >= fullBatchBytes
+	isLarge := c.proposals.waitingBytes+c.leadership.forwardedBytes >= pipelinedBytes
 	uncommittedBytes := c.log.countBytes(c.log.hardState.Commit, c.log.lastIndex())
-	return (uncommittedBytes == 0 || isFull && uncommittedBytes < maxInflightBytes) && !c.leadership.transferring && !c.isBacklogged()
+	return (uncommittedBytes == 0 || isLarge && uncommittedBytes < maxInflightBytes) && !c.leadership.transferring && !c.isBacklogged()
 }
 
 // appendGroups turns the leader's own and the forwarded batches into entries.
