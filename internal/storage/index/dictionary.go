@@ -37,8 +37,8 @@ func (d *dictionary) lookupName(id nameID) []byte {
 }
 
 func (d *dictionary) findName(name string, hash uint64) (nameID, bool) {
-	for slot := d.table.selectSlot(hash); d.table.slots[slot] != 0; slot = d.table.nextSlot(slot) {
-		word := d.table.slots[slot]
+	for shard, slot := d.table.locate(hash); shard.slots[slot] != 0; slot = shard.nextSlot(slot) {
+		word := shard.slots[slot]
 		if id := nameID(word) - 1; word>>32 == hash>>32 && string(d.lookupName(id)) == name {
 			return id, true
 		}
@@ -73,7 +73,7 @@ func (d *dictionary) tryRepeatLastName(name string) bool {
 }
 
 func (d *dictionary) countBytes() int {
-	return 8*len(d.table.slots) + cap(d.names) + 4*cap(d.nameEnds) + 4*cap(d.eventNames)
+	return 8*d.table.slotCount + cap(d.names) + 4*cap(d.nameEnds) + 4*cap(d.eventNames)
 }
 
 // sortNames returns all IDs in the byte order of their names.

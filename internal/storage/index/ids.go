@@ -1,7 +1,6 @@
 package index
 
 import (
-	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -34,56 +33,6 @@ func appendIfMatch(positions []api.Position, entry, hash uint64, first api.Posit
 		return append(positions, first+api.Position(entry&idOffsetMask)-1)
 	}
 	return positions
-}
-
-// hashTable is a multiset of non-zero words whose high 32 bits are a hash. It
-// uses linear probing from the slot that those bits select, so the slots are almost sorted.
-type hashTable struct {
-	slots []uint64
-	count int
-}
-
-func newHashTable() hashTable { return hashTable{slots: make([]uint64, 16)} }
-
-func (t *hashTable) selectSlot(word uint64) int {
-	return int(word >> (bits.LeadingZeros64(uint64(len(t.slots))) + 1))
-}
-
-func (t *hashTable) nextSlot(slot int) int { return (slot + 1) & (len(t.slots) - 1) }
-
-func (t *hashTable) insert(word uint64) {
-	if 2*t.count >= len(t.slots) {
-		previous := t.slots
-		t.slots, t.count = make([]uint64, 2*len(previous)), 0
-		for _, moved := range previous {
-			if moved != 0 {
-				t.insert(moved)
-			}
-		}
-	}
-	slot := t.selectSlot(word)
-	for t.slots[slot] != 0 {
-		slot = t.nextSlot(slot)
-	}
-	t.slots[slot] = word
-	t.count++
-}
-
-// sortWords returns the words in ascending order. Insertion sort moves each word about as far as its probe went.
-func (t *hashTable) sortWords() []uint64 {
-	words := make([]uint64, 0, t.count)
-	for _, word := range t.slots {
-		if word == 0 {
-			continue
-		}
-		target := len(words)
-		words = append(words, word)
-		for ; target > 0 && words[target-1] > word; target-- {
-			words[target] = words[target-1]
-		}
-		words[target] = word
-	}
-	return words
 }
 
 // idPageRange is the ID pages of a run that can hold one hash, from first up to but excluding end.

@@ -46,7 +46,7 @@ func prefetchID(spans []span, hash uint64) {
 		case *run:
 			memory.Prefetch(candidate.idFilter.selectBlock(hash))
 		case *memtable:
-			memory.Prefetch(&candidate.ids.slots[candidate.ids.selectSlot(hash)])
+			memory.Prefetch(candidate.ids.findFirstSlot(hash))
 		}
 	}
 }

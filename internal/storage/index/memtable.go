@@ -56,7 +56,7 @@ func (m *memtable) bounds() extent {
 
 func (m *memtable) countBytes() int64 {
 	return int64(m.streams.countBytes() + m.types.countBytes() + cap(m.states)*int(unsafe.Sizeof(streamState{})) +
-		4*cap(m.previousOffsets) + 8*len(m.ids.slots))
+		4*cap(m.previousOffsets) + 8*m.ids.slotCount)
 }
 
 func (m *memtable) add(entries []Entry, indexIDs bool) {
@@ -64,7 +64,7 @@ func (m *memtable) add(entries []Entry, indexIDs bool) {
 	defer m.mutex.Unlock()
 	if indexIDs {
 		for entryIndex := range entries {
-			memory.Prefetch(&m.ids.slots[m.ids.selectSlot(entries[entryIndex].IDHash)])
+			memory.Prefetch(m.ids.findFirstSlot(entries[entryIndex].IDHash))
 		}
 		for entryIndex := range entries {
 			m.ids.insert(entries[entryIndex].IDHash&^idOffsetMask | uint64(m.countEvents()+entryIndex+1))
@@ -101,8 +101,8 @@ func (m *memtable) addEvent(entry *Entry, streamHash uint64) {
 
 // appendIDMatches requires either mutex.
 func (m *memtable) appendIDMatches(positions []api.Position, hash uint64) []api.Position {
-	for slot := m.ids.selectSlot(hash); m.ids.slots[slot] != 0; slot = m.ids.nextSlot(slot) {
-		positions = appendIfMatch(positions, m.ids.slots[slot], hash, m.first)
+	for shard, slot := m.ids.locate(hash); shard.slots[slot] != 0; slot = shard.nextSlot(slot) {
+		positions = appendIfMatch(positions, shard.slots[slot], hash, m.first)
 	}
 	return positions
 }

@@ -31,7 +31,7 @@ func (m *memtable) prefetchHashes(hashes []uint64) {
 	var ids [prefetchCount]nameID
 	table := &m.streams.table
 	for hashIndex, hash := range hashes {
-		ids[hashIndex] = max(nameID(table.slots[table.selectSlot(hash)]), 1) - 1
+		ids[hashIndex] = max(nameID(*table.findFirstSlot(hash)), 1) - 1
 	}
 	m.prefetchStreams(ids[:len(hashes)])
 }
