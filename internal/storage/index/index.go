@@ -132,7 +132,8 @@ func (x *Index) appendBatch(entries []Entry) int {
 	}
 	entries = entries[:min(len(entries), maxBatchEntries, x.resources.options.MemtableEvents-active.countEvents())]
 	active.add(entries, x.indexIDs)
-	if x.indexIDs {
+	// An empty cache has no head to update. It stays empty until the first lookup, which spares a rebuild this work.
+	if x.heads.usedBytes > 0 {
 		var hashes [maxBatchEntries]uint64
 		for entryIndex := range entries {
 			hashes[entryIndex] = hashName(entries[entryIndex].Stream)
