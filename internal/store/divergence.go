@@ -93,7 +93,7 @@ func (s *Store) setAsideDivergedLogs() error {
 }
 
 func (s *Store) hasMarker(name string) bool {
-	_, err := vfs.ReadFile(s.config.FS, s.buildPath(name))
+	_, err := s.config.FS.Stamp(s.buildPath(name))
 	return err == nil
 }
 

@@ -59,6 +59,15 @@ func (m *Memory) SetCapacity(byteCount int64) {
 	m.capacity = byteCount
 }
 
+// MarkUnreadable makes every later read and write of the byte at offset in path
+// fail with EIO, until the file is replaced or emptied by Create.
+func (m *Memory) MarkUnreadable(path string, offset int64) error {
+	return m.runOnInode("", path, path, func(node *inode) error {
+		node.badOffsets = append(slices.Clip(node.badOffsets), offset)
+		return nil
+	})
+}
+
 // UsedBytes returns the sum of file sizes.
 func (m *Memory) UsedBytes() int64 {
 	m.mutex.Lock()
@@ -149,6 +158,7 @@ func (m *Memory) Create(path string) (file File, err error) {
 			directory.changeEntries(entryChange{name: &inode{number: m.lastInode}})
 		}
 		directory.entries[name].resize(0)
+		directory.entries[name].badOffsets = nil
 		file = &memoryFile{fs: m, path: path, inode: directory.entries[name]}
 		return nil
 	})

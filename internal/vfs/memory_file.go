@@ -25,6 +25,9 @@ func (f *memoryFile) runOperation(operation Operation, body func() error) error 
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	err = f.runOperation(OperationRead, func() error {
+		if f.inode.hasBadOffset(offset, len(buffer)) {
+			return syscall.EIO
+		}
 		count = copy(buffer, f.inode.data[min(int(offset), len(f.inode.data)):])
 		return nil
 	})
@@ -44,6 +47,9 @@ func (f *memoryFile) resize(size int) error {
 
 func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	err = f.runOperation(OperationWrite, func() error {
+		if f.inode.hasBadOffset(offset, len(data)) {
+			return syscall.EIO
+		}
 		end := int(offset) + len(data)
 		if err := f.resize(max(end, len(f.inode.data))); err != nil {
 			return err

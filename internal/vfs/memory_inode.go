@@ -32,6 +32,13 @@ type inode struct {
 	// data equals durableData outside [dirtyStart, dirtyEnd), up to the shorter length.
 	data, durableData    []byte
 	dirtyStart, dirtyEnd int
+	// badOffsets are those given to Memory.MarkUnreadable.
+	badOffsets []int64
+}
+
+func (n *inode) hasBadOffset(start int64, byteCount int) bool {
+	end := min(start+int64(byteCount), int64(len(n.data)))
+	return slices.ContainsFunc(n.badOffsets, func(offset int64) bool { return start <= offset && offset < end })
 }
 
 func newDirectory() *inode {
@@ -87,7 +94,7 @@ func (n *inode) countBytes() int64 {
 // crash returns a fully durable tree with a random subset of the unsynced changes.
 func (n *inode) crash(random *rand.Rand) *inode {
 	drawSurvival := func() bool { return random != nil && random.IntN(2) == 0 }
-	result := &inode{number: n.number, entries: maps.Clone(n.durableEntries)}
+	result := &inode{number: n.number, entries: maps.Clone(n.durableEntries), badOffsets: n.badOffsets}
 	if n.entries != nil {
 		for _, change := range n.unsyncedChanges {
 			if drawSurvival() {
@@ -130,7 +137,7 @@ func (n *inode) clone(clones map[*inode]*inode, numberOffset uint64) *inode {
 		number:  n.number + numberOffset,
 		entries: cloneEntries(n.entries), durableEntries: cloneEntries(n.durableEntries),
 		data: slices.Clone(n.data), durableData: slices.Clone(n.durableData),
-		dirtyStart: n.dirtyStart, dirtyEnd: n.dirtyEnd,
+		dirtyStart: n.dirtyStart, dirtyEnd: n.dirtyEnd, badOffsets: n.badOffsets,
 	}
 	for _, change := range n.unsyncedChanges {
 		result.unsyncedChanges = append(result.unsyncedChanges, cloneEntries(change))

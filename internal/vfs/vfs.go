@@ -51,7 +51,15 @@ type Stamp struct {
 }
 
 // ReadFile returns the content of path.
-func ReadFile(fs FS, path string) (data []byte, err error) {
+func ReadFile(fs FS, path string) ([]byte, error) {
+	return readFileWith(fs, path, func(file File, data []byte) error {
+		_, err := io.ReadFull(io.NewSectionReader(file, 0, int64(len(data))), data)
+		return err
+	})
+}
+
+// readFileWith calls fill with a buffer of the size of path, and returns it.
+func readFileWith(fs FS, path string, fill func(File, []byte) error) (data []byte, err error) {
 	file, err := fs.Open(path)
 	if err != nil {
 		return nil, err
@@ -62,25 +70,28 @@ func ReadFile(fs FS, path string) (data []byte, err error) {
 		return nil, err
 	}
 	data = make([]byte, size)
-	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), data)
-	return data, err
+	return data, fill(file, data)
 }
 
 // WriteFileAtomic durably replaces path, so that a crash leaves the old or the new content.
 func WriteFileAtomic(fs FS, path string, data []byte) error {
 	temporaryPath := path + ".tmp"
-	file, err := fs.Create(temporaryPath)
+	if err := writeSyncedFile(fs, temporaryPath, data); err != nil {
+		return err
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return fs.SyncDir(filepath.Dir(path))
+}
+
+func writeSyncedFile(fs FS, path string, data []byte) error {
+	file, err := fs.Create(path)
 	if err != nil {
 		return err
 	}
 	if _, err = file.WriteAt(data, 0); err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	if err = fs.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return fs.SyncDir(filepath.Dir(path))
+	return errors.Join(err, file.Close())
 }

@@ -13,14 +13,14 @@ type Damage func(*Node) error
 
 var walDirectory = filepath.Join(RaftDirectory, "wal")
 
-// listFiles returns the paths of the files at or below path.
-func listFiles(fs vfs.FS, path string) (paths []string) {
+// ListFiles returns the paths of the files at or below path.
+func ListFiles(fs vfs.FS, path string) (paths []string) {
 	names, err := fs.List(path)
 	if errors.Is(err, syscall.ENOTDIR) {
 		return []string{path}
 	}
 	for _, name := range names {
-		paths = append(paths, listFiles(fs, filepath.Join(path, name))...)
+		paths = append(paths, ListFiles(fs, filepath.Join(path, name))...)
 	}
 	return paths
 }
@@ -28,7 +28,7 @@ func listFiles(fs vfs.FS, path string) (paths []string) {
 // changeFile durably applies change to a random file below directory, if there is one.
 func (f *Faults) changeFile(directory string, change func(fs vfs.FS, path string, file vfs.File, offset int64) error) Damage {
 	return func(node *Node) error {
-		paths := listFiles(node.FS, directory)
+		paths := ListFiles(node.FS, directory)
 		if len(paths) == 0 {
 			return nil
 		}

@@ -34,14 +34,14 @@ func (d *Disk) checkOwner(realm, node string) error {
 }
 
 func (d *Disk) checkIdentity() (identityStatus, error) {
-	data, err := vfs.ReadFile(d.options.FS, d.joinPath(identityName))
+	data, err := vfs.SalvageFile(d.options.FS, d.joinPath(identityName))
 	if err == nil {
 		data, err = codec.DecodeEnvelope(data, identityVersion)
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return identityMissing, nil
-	case errors.Is(err, codec.ErrCorrupt):
+	case errors.Is(err, codec.ErrCorrupt), errors.Is(err, vfs.ErrUnreadable):
 		return identityCorrupt, nil
 	case err != nil:
 		return 0, fmt.Errorf("read %s: %w", d.joinPath(identityName), err)

@@ -11,7 +11,6 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // rangeSet is a set of positions that is safe for concurrent use.
@@ -170,7 +169,11 @@ func (l *Log) skipDamage(position api.Position) api.Position {
 func (l *Log) scrubTailFile() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	data, err := vfs.ReadFile(l.fs, l.formatTailPath())
+	data, err := salvageAndReplace(l.fs, l.formatTailPath())
+	if err != nil {
+		// A replacement may have failed after its rename.
+		l.isDirectoryDirty.Store(true)
+	}
 	if err != nil && !isDataLoss(err) {
 		return err
 	}

@@ -54,7 +54,7 @@ func (l *Log) recoverState() error {
 	if err != nil {
 		return err
 	}
-	data, err := vfs.ReadFile(l.fs, l.formatTailPath())
+	data, err := salvageAndReplace(l.fs, l.formatTailPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -116,7 +116,7 @@ func (l *Log) recoverBlocks(recovered *state) error {
 	starts := append(slices.Clone(recovered.segmentStarts), math.MaxInt64)
 	firstNumber := max(1, recovered.countSegments(l.synced.sealedEnd)) - 1
 	for number := firstNumber; starts[number] <= recovered.sealedEnd()+1 && number+1 < len(starts); number++ {
-		blocks, err := l.scanSegment(Range{starts[number], starts[number+1] - 1})
+		blocks, err := l.scanSegment(Range{starts[number], starts[number+1] - 1}, salvageAndReplace)
 		if err != nil {
 			return err
 		}

@@ -94,6 +94,9 @@ func (l *Log) replaceBlock(raw []byte, positions Range) (segment Range, err erro
 	l.isDirectoryDirty.Store(true)
 	index, offset := index.allocateExtent(positions, int64(len(raw)))
 	toggleOffsetMask(raw, offset)
+	if err := l.replaceIfUnreadable(l.formatSegmentPath(segment.First), offset, len(raw)); err != nil {
+		return segment, err
+	}
 	err = l.useFile(l.formatSegmentPath(segment.First), func(file vfs.File) error {
 		_, err := file.WriteAt(raw, offset)
 		return err

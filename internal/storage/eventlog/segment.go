@@ -159,9 +159,9 @@ func isDataLoss(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
 }
 
-func (l *Log) scanSegment(segment Range) ([]scannedBlock, error) {
-	data, err := vfs.ReadFile(l.fs, l.formatSegmentPath(segment.First))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (l *Log) scanSegment(segment Range, readFile func(vfs.FS, string) ([]byte, error)) ([]scannedBlock, error) {
+	data, err := readFile(l.fs, l.formatSegmentPath(segment.First))
+	if err != nil && !errors.Is(err, vfs.ErrUnreadable) && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	return scanBlocks(data, segment)
@@ -190,7 +190,7 @@ func (l *Log) loadIndex(current *state, segment Range) (segmentIndex, error) {
 }
 
 func (l *Log) rebuildIndex(segment Range) (index segmentIndex, err error) {
-	blocks, err := l.scanSegment(segment)
+	blocks, err := l.scanSegment(segment, vfs.SalvageFile)
 	if err != nil {
 		return nil, err
 	}

@@ -108,7 +108,7 @@ func (l *Log) eraseEnclosedBlocks(kept *state) error {
 	}
 	// A scan returns one copy of each block, and a repair may have left several.
 	for unusedBytes > 0 {
-		blocks, err := l.scanSegment(Range{kept.activeStart(), math.MaxInt64})
+		blocks, err := l.scanSegment(Range{kept.activeStart(), math.MaxInt64}, vfs.SalvageFile)
 		blocks = slices.DeleteFunc(blocks, func(block scannedBlock) bool { return block.header.End.Position <= kept.sealedEnd() })
 		if err != nil || len(blocks) == 0 {
 			return err

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strconv"
@@ -77,8 +78,11 @@ func (l *Log) recoverFiles(visit func(Sequence, []byte) error) error {
 }
 
 func (l *Log) scanFile(number uint64, visit func(Sequence, []byte) error) (file scannedFile, err error) {
-	content, err := vfs.ReadFile(l.fs, l.formatPath(number, fileSuffix))
-	if err != nil {
+	content, err := vfs.SalvageFile(l.fs, l.formatPath(number, fileSuffix))
+	if errors.Is(err, vfs.ErrUnreadable) {
+		// The zeroes in content could pass for a torn write and hide the loss of synced records.
+		return file, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
+	} else if err != nil {
 		return file, err
 	}
 	if file.salt, err = decodeFileHeader(content, number); err != nil {

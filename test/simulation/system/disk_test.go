@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"syscall"
@@ -177,4 +178,35 @@ func TestLoneSurvivorOfAnIdleRealmShowsEveryAcknowledgedEvent(t *testing.T) {
 		survivor.Start()
 		site.requireReplay(time.Second, f.mapEnds(site.findVisibleEnd), survivor)
 	}
+}
+
+func TestNodeBootsAndCatchesUpWithAnUnreadableSectorInAnyFile(t *testing.T) {
+	stopVictim := func(t *testing.T) (*realm, *simulation.Node) {
+		_, site := foundSite(t, *simulation.FirstSeed, 3)
+		site.appendBlocks(2)
+		site.Nodes[2].CutPower()
+		return site, site.Nodes[2]
+	}
+	_, model := stopVictim(t)
+	var suffixes []string
+	for _, path := range simulation.ListFiles(model.FS, "/") {
+		suffixes = append(suffixes, cmp.Or(filepath.Ext(path), filepath.Base(path)))
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			site, victim := stopVictim(t)
+			content, err := vfs.ReadFile(victim.FS, path)
+			require.NoError(t, err)
+			require.NoError(t, victim.FS.MarkUnreadable(path, int64(len(content)/2)))
+			victim.DataLost = true
+			victim.DataLossCount++
+			victim.Start()
+			require.True(t, victim.IsRunning())
+			site.repairNodes()
+			site.appendBlocks(1)
+			site.requireReplay(recoveryTimeout, site.fleet.mapEnds(site.findVisibleEnd), victim)
+			require.Equal(t, 2, victim.BootCount)
+			site.requireRecovery(site.Nodes[1:]...)
+		})
+	}
+	require.Subset(t, suffixes, []string{".wal", "identity", "tail", ".seg", ".idx", ".run"})
 }
