@@ -35,6 +35,13 @@ soak: soak-fault
 soak-fault:
 	go test ./test/fault -run TestSoak -v -timeout 0 -failfast $(SOAK_FLAGS)
 
+# Checks every promise with TLS, through every interface and under every class of faults.
+AUDIT_FLAGS ?= -duration 2m
+.PHONY: audit
+audit:
+	go test ./test/fault -run TestSoak -v -count 1 -timeout 0 -sites 2 -extended-rate 60 \
+		-faults kill,pause,disk,partition,outage,clock,worker,link,member $(AUDIT_FLAGS)
+
 .PHONY: lint-python
 lint-python:
 	ruff check examples

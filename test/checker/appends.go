@@ -15,7 +15,7 @@ func (c *originCheck) checkAcknowledgement(operation *Operation) {
 	if !c.topology.hasRoute(operation.Realm, c.origin, operation.Call, operation.Return) {
 		c.rejectOperation(PromiseOwnership, operation, "acknowledged while %s was unreachable", c.origin)
 	}
-	lastPosition, isStored := c.findAcknowledgedEvents(request)
+	lastPosition, isStored := c.findAcknowledgedEvents(request, !operation.IsKurrentDB)
 	if !isStored {
 		c.rejectOperation(PromiseDurability, operation, "the final log lacks the events at their acknowledged versions and positions")
 		return
@@ -30,7 +30,7 @@ func (c *originCheck) checkAcknowledgement(operation *Operation) {
 	c.observePosition(c.origin, lastPosition, operation)
 }
 
-func (c *originCheck) findAcknowledgedEvents(request *Append) (lastPosition api.Position, isStored bool) {
+func (c *originCheck) findAcknowledgedEvents(request *Append, hasPositions bool) (lastPosition api.Position, isStored bool) {
 	if len(request.Results) != len(request.Streams) {
 		return 0, false
 	}
@@ -40,10 +40,10 @@ func (c *originCheck) findAcknowledgedEvents(request *Append) (lastPosition api.
 			continue
 		}
 		if result.Stream != part.Stream || int(result.LastVersion-result.FirstVersion)+1 != len(part.Events) ||
-			!c.log.hasEventsAt(part, result.FirstVersion) || c.log.streams[part.Stream][result.LastVersion] != result.Position {
+			!c.log.hasEventsAt(part, result.FirstVersion) || hasPositions && c.log.streams[part.Stream][result.LastVersion] != result.Position {
 			return 0, false
 		}
-		lastPosition = max(lastPosition, result.Position)
+		lastPosition = max(lastPosition, c.log.streams[part.Stream][result.LastVersion])
 	}
 	return lastPosition, lastPosition > 0
 }
@@ -95,7 +95,7 @@ func (c *originCheck) checkWrite(operation *Operation, positions []api.Position)
 	if len(positions) != operation.Append.countEvents() || int(last-first)+1 != len(positions) || !startsAppend || c.log.findAppendEnd(first) != last {
 		c.rejectOperation(PromiseAtomicity, operation, "positions %v are not one whole append", positions)
 	}
-	commitTime := time.UnixMicro(c.log.eventAt(last).commitMicroseconds)
+	commitTime := time.UnixMicro(c.log.attributes[last-1].commitMicroseconds)
 	elapsed := commitTime.Sub(c.manifest.Start)
 	if elapsed < operation.Call-c.limits.MaxClockError || operation.Error == nil && elapsed > operation.Return+c.limits.MaxClockError {
 		c.rejectOperation(PromiseCommitTime, operation, "commit time %v is over %v from the call", commitTime.UTC(), c.limits.MaxClockError)

@@ -34,6 +34,22 @@ func (c *originCheck) checkAvailability() {
 	c.addUnavailability(longestGap)
 }
 
+// checkRefusalDelay checks an append whose route has been down for long enough to be
+// detected. It skips one near any other fault, such as a paused node, which may delay the answer.
+func (c *originCheck) checkRefusalDelay(operation *Operation) {
+	start, end := operation.Call-c.limits.MaxLinkDetection, operation.Call+c.limits.MaxRefusalDelay
+	mayDelay := func(fault Fault) bool { return fault.BlockedLink == Link{} && fault.Start <= end && start <= fault.End }
+	if c.topology.hasRoute(operation.Realm, c.origin, start, end) || slices.ContainsFunc(c.manifest.Faults, mayDelay) {
+		return
+	}
+	if operation.Error != nil {
+		c.addCount("unroutable_append/"+string(operation.Error.Code), 1)
+	}
+	if operation.Return > end {
+		c.rejectOperation(PromisePromptRefusal, operation, "no answer within %v although %s had been unreachable for %v", c.limits.MaxRefusalDelay, c.origin, c.limits.MaxLinkDetection)
+	}
+}
+
 // topology has the links between realms and the periods in which they were blocked.
 type topology struct {
 	linksByRealm   map[string][]Link

@@ -3,6 +3,7 @@ package checker
 import (
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,10 +17,12 @@ type Limits struct {
 	MaxUnavailability time.Duration
 	// MaxClockError bounds the distance of a commit time from its operation, on the recorder's clock.
 	MaxClockError time.Duration
+	// MaxRefusalDelay bounds an append to a realm to which there has been no route for MaxLinkDetection.
+	MaxRefusalDelay, MaxLinkDetection time.Duration
 }
 
 // DefaultLimits allow for a loaded host.
-var DefaultLimits = Limits{MaxUnavailability: time.Minute, MaxClockError: 10 * time.Second}
+var DefaultLimits = Limits{MaxUnavailability: time.Minute, MaxClockError: 10 * time.Second, MaxRefusalDelay: 3 * time.Second, MaxLinkDetection: 10 * time.Second}
 
 // historyCheck has what the checks of all realms share.
 type historyCheck struct {
@@ -99,6 +102,9 @@ func (c *originCheck) scopePrefix() string { return c.origin + "/" + c.manifest.
 
 func (c *originCheck) checkOperation(operation *Operation) {
 	c.checkOutcome(operation, operation.Realm != c.origin)
+	if operation.Append != nil && operation.Realm != c.origin {
+		c.checkRefusalDelay(operation)
+	}
 	switch {
 	case operation.WantID != "":
 		c.checkWant(operation)
@@ -109,6 +115,8 @@ func (c *originCheck) checkOperation(operation *Operation) {
 		c.checkRead(operation)
 	case operation.Replay != nil:
 		c.checkReplay(operation)
+	case operation.Listing != nil:
+		c.checkListing(operation)
 	}
 	if group := operation.Group; group != "" {
 		if c.openGroups[group] = append(c.openGroups[group], operation); len(c.openGroups[group]) == GroupOperationCount {
@@ -130,15 +138,22 @@ func (h *historyCheck) checkOutcome(operation *Operation, isRemote bool) {
 	if isRemote {
 		kind = "remote_" + kind
 	}
+	isPermitted := h.isPermitted(operation)
+	if !isPermitted {
+		h.checkDenial(operation)
+	}
 	if operation.Error != nil {
 		outcome = operation.Error.Code
-		if !slices.Contains(faultCodes, outcome) && !operation.isConflict() {
+		if isPermitted && !slices.Contains(faultCodes, outcome) && !operation.isConflict() {
 			h.rejectOperation(PromiseErrorCodes, operation, "a valid request got the error %s", outcome)
 		}
 	} else if operation.Append != nil && operation.Append.isDuplicate() {
 		outcome = "duplicate"
 	}
 	h.addCount(kind+"/"+string(outcome), 1)
+	if clientKind, _, _ := strings.Cut(operation.Client, " "); operation.Error == nil {
+		h.addCount(clientKind+":"+operation.describeKind(), 1)
+	}
 }
 
 func (o *Operation) describeKind() string {
@@ -147,10 +162,14 @@ func (o *Operation) describeKind() string {
 		return "append"
 	case o.Read != nil:
 		return "read"
+	case o.Listing != nil:
+		return "listing"
 	case o.Replay == nil:
 		return "want"
 	case o.Replay.Subscription:
 		return "subscription"
+	case o.Replay.Backward:
+		return "backward_replay"
 	case o.Replay.Origin == "":
 		return "merged_replay"
 	}

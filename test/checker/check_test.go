@@ -28,6 +28,12 @@ func TestHistoryWithEveryPermittedAnomalyPasses(t *testing.T) {
 	h.addReplay(hq, Replay{Origin: site, End: true}, 1, 2, 3)
 	h.addReplay(hq, Replay{After: 1}, 2)
 	h.addReplay(site, Replay{Origin: site, Types: []string{"type-b0"}, Cursor: 5, End: true}, 3)
+	h.addReplay(site, Replay{Origin: site, Backward: true, After: 4, Cursor: 2}, 2, 3)
+	h.addReplay(site, Replay{Backward: true, Cursor: 1, End: true}, 2, 4).IsRestricted = true
+	h.addReplay(site, Replay{Since: h.events[1].Time, Until: h.events[3].Time, Cursor: 4}, 2, 3)
+	h.addListing(2, 0)
+	h.addListing(2).IsRestricted = true
+	h.addUnstoredAppend(&api.Error{Code: api.CodePermissionDenied}, newPart(streamB, 0, "denied")).IsRestricted = true
 	h.addAppend(newPart(streamB, 0, "forwarded")).Realm = hq
 	h.storeRun("1", "p", "w", typeRunScheduled, typeRunFailed)
 	h.storeRun("2", "p", "w", typeRunScheduled, typeRunStarted, typeRunHeartbeat, typeRunSucceeded)
@@ -104,6 +110,10 @@ var badHistories = map[Promise]map[string]func(h *testHistory){
 		},
 	},
 	PromiseLinearizability: {
+		"stale backward replay": func(h *testHistory) { h.addReplay(site, Replay{Origin: site, Backward: true, Cursor: 2}, 2, 3) },
+		"false conflict as text": func(h *testHistory) {
+			h.addUnstoredAppend(&api.Error{Code: api.CodeWrongExpectedVersion}, newPart(streamA, 1, "a2")).HasTextError = true
+		},
 		"stale read":                func(h *testHistory) { h.addRead(site, streamA, 1) },
 		"stale replay":              func(h *testHistory) { h.addReplay(site, Replay{Origin: site, End: true}, 1, 2, 3) },
 		"wrong version accepted":    func(h *testHistory) { h.addAppend(newPart(streamA, 0, "a2")) },
@@ -126,10 +136,43 @@ var badHistories = map[Promise]map[string]func(h *testHistory){
 			first.Call, first.Return, h.operations[2], h.operations[3] = second.Return+1, second.Return+2, second, first
 		},
 	},
+	PromiseListing: {
+		"missing stream":         func(h *testHistory) { h.addListing(1) },
+		"old version":            func(h *testHistory) { h.addListing(0, 0) },
+		"uncommitted version":    func(h *testHistory) { h.addListing(1, 1) },
+		"reordered":              func(h *testHistory) { slices.Reverse(h.addListing(1, 0).Listing.Streams) },
+		"false seal":             func(h *testHistory) { h.addListing(1, 0).Listing.Streams[0].Sealed = true },
+		"over the limit":         func(h *testHistory) { h.addListing(1, 0).Listing.Limit = 1 },
+		"stream without a grant": func(h *testHistory) { h.addListing(1, 0).IsRestricted = true },
+	},
+	PromiseAuthorization: {
+		"read":   func(h *testHistory) { h.addRead(site, streamB, 1).IsRestricted = true },
+		"append": func(h *testHistory) { h.addAppend(nextPart, newPart(streamB, 0, "b1")).IsRestricted = true },
+		"conflict": func(h *testHistory) {
+			h.addUnstoredAppend(newVersionError(0), newPart(streamB, 1, "b1")).IsRestricted = true
+		},
+	},
+	PromisePromptRefusal: {
+		"late refusal": func(h *testHistory) {
+			late := h.addUnstoredAppend(&api.Error{Code: api.CodeOwnerUnreachable}, nextPart)
+			late.Realm, late.Call, late.Return = hq, 20*time.Second, 24*time.Second
+			h.manifest.Faults = []Fault{{BlockedLink: Link{site, hq}, End: time.Minute}}
+		},
+	},
 	PromiseOneOrder: {
-		"changed event": func(h *testHistory) { h.addRead(site, streamA, 2).Read.Spans[0].Checksum++ },
-		"reordered":     func(h *testHistory) { slices.Reverse(h.addRead(site, streamA, 2).Read.Spans) },
-		"missed match":  func(h *testHistory) { h.addReplay(site, Replay{Origin: site, StreamPrefix: streamA}, 4) },
+		"backward gap": func(h *testHistory) { h.addReplay(site, Replay{Origin: site, Backward: true, Cursor: 2}, 2, 4) },
+		"backward repeat": func(h *testHistory) {
+			h.addReplay(site, Replay{Origin: site, Backward: true, After: 4, Cursor: 3}, 3, 4)
+		},
+		"backward replay ends early": func(h *testHistory) {
+			h.addReplay(site, Replay{Origin: site, Backward: true, Cursor: 3, End: true}, 3, 4)
+		},
+		"since is exclusive":       func(h *testHistory) { h.addReplay(site, Replay{Origin: site, Since: h.events[1].Time}, 4) },
+		"until is inclusive":       func(h *testHistory) { h.addReplay(site, Replay{Origin: site, Until: h.events[3].Time}, 1, 2, 3, 4) },
+		"unmapped KurrentDB event": func(h *testHistory) { h.addRead(site, streamA, 2).IsKurrentDB = true },
+		"changed event":            func(h *testHistory) { h.addRead(site, streamA, 2).Read.Spans[0].Checksum++ },
+		"reordered":                func(h *testHistory) { slices.Reverse(h.addRead(site, streamA, 2).Read.Spans) },
+		"missed match":             func(h *testHistory) { h.addReplay(site, Replay{Origin: site, StreamPrefix: streamA}, 4) },
 	},
 	PromiseRemotePrefix: {
 		"gap":               func(h *testHistory) { h.addReplay(hq, Replay{Origin: site}, 1, 4) },
@@ -144,6 +187,9 @@ var badHistories = map[Promise]map[string]func(h *testHistory){
 		},
 	},
 	PromiseMergedOrder: {
+		"missed match":          func(h *testHistory) { h.addReplay(hq, Replay{StreamPrefix: streamA}, 4) },
+		"backward gap":          func(h *testHistory) { h.addReplay(hq, Replay{Backward: true, Cursor: 2}, 2, 4) },
+		"event without a grant": func(h *testHistory) { h.addReplay(hq, Replay{}, 2, 3, 4).IsRestricted = true },
 		"repeated event": func(h *testHistory) {
 			h.alterOrder = func(events []api.Event) []api.Event { return append(events, events[3]) }
 		},
@@ -180,7 +226,12 @@ var badHistories = map[Promise]map[string]func(h *testHistory){
 		},
 		"foreign stream": func(h *testHistory) { h.storeEvent("other/a", api.NewEvent{}).EndsAppend = true },
 	},
-	PromiseErrorCodes: {"internal error": func(h *testHistory) { h.addUnstoredAppend(&api.Error{Code: api.CodeInternal}, nextPart) }},
+	PromiseErrorCodes: {
+		"internal error": func(h *testHistory) { h.addUnstoredAppend(&api.Error{Code: api.CodeInternal}, nextPart) },
+		"false denial": func(h *testHistory) {
+			h.addUnstoredAppend(&api.Error{Code: api.CodePermissionDenied}, nextPart).IsRestricted = true
+		},
+	},
 	PromiseOneLiveRun: {
 		"one partition": func(h *testHistory) { h.storeOverlappingRuns("p", "other") },
 		"one want":      func(h *testHistory) { h.storeOverlappingRuns("other", "w") },

@@ -31,7 +31,8 @@ func newTestHistory() *testHistory {
 	keepEvents := func(events []api.Event) []api.Event { return events }
 	h := &testHistory{alterOrder: keepEvents, alterFinalReplay: keepEvents, manifest: Manifest{
 		Scope: "scope", Start: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), LoadEnd: time.Minute, Links: []Link{{site, hq}},
-		Realms: []Realm{{Name: site, Nodes: []string{site}}, {Name: hq, Nodes: []string{hq}, Mirrors: []string{site}}},
+		GrantedPrefixes: []string{streamA},
+		Realms:          []Realm{{Name: site, Nodes: []string{site}}, {Name: hq, Nodes: []string{hq}, Mirrors: []string{site}}},
 	}}
 	h.storeEvent("site/$realm", api.NewEvent{ID: "created"}).EndsAppend = true
 	h.addAppend(newPart(streamA, api.NoStream, "a0"), newPart(streamB, api.AnyVersion, "b0"))
@@ -117,12 +118,23 @@ func (h *testHistory) addRead(realm, stream string, eventCount int) *Operation {
 }
 
 // addReplay adds a page with the site's events at positions, which are also their cursors in both merged orders.
-func (h *testHistory) addReplay(realm string, replay Replay, positions ...int) {
+func (h *testHistory) addReplay(realm string, replay Replay, positions ...int) *Operation {
 	for _, position := range positions {
 		replay.Spans = AppendSpans(replay.Spans, assignCursors(h.events)[position-1])
-		replay.Cursor = max(replay.Cursor, api.Cursor(position))
+		if !replay.Backward {
+			replay.Cursor = max(replay.Cursor, api.Cursor(position))
+		}
 	}
-	h.addOperation(Operation{Realm: realm, Replay: &replay})
+	return h.addOperation(Operation{Realm: realm, Replay: &replay})
+}
+
+// addListing adds a complete page with the given last versions of streamA and streamB.
+func (h *testHistory) addListing(lastVersions ...api.Version) *Operation {
+	listing := &Listing{Prefix: "site/scope/", Limit: 2, StreamList: api.StreamList{End: true}}
+	for index, version := range lastVersions {
+		listing.Streams = append(listing.Streams, api.StreamInfo{Stream: []string{streamA, streamB}[index], LastVersion: version})
+	}
+	return h.addOperation(Operation{Realm: site, Listing: listing})
 }
 
 func assignCursors(events []api.Event) (numbered []api.Event) {

@@ -7,7 +7,7 @@
 // metadata, so that log also says which attempts took effect.
 //
 // Operations are streamed from disk. Memory is about 100 bytes per event of the
-// realms being checked, and 9 bytes per event of the others.
+// realms being checked, and 41 bytes per event of the others.
 package checker
 
 import (
@@ -27,6 +27,8 @@ type Manifest struct {
 	// Links is empty if the topology is unknown.
 	Links  []Link  `json:"links"`
 	Faults []Fault `json:"faults"`
+	// GrantedPrefixes select the streams that the user of a restricted Operation may read and append to.
+	GrantedPrefixes []string `json:"granted_prefixes,omitzero"`
 }
 
 // Realm names the nodes of a realm and the origins that it must mirror.
@@ -58,7 +60,7 @@ const (
 	GroupOperationCount = 100
 )
 
-// Operation is one call and its answer. Exactly one of Append, Read, Replay and WantID is set.
+// Operation is one call and its answer. Exactly one of Append, Read, Replay, Listing and WantID is set.
 type Operation struct {
 	ID uint64 `json:"id"`
 	// Realm received the call from Client.
@@ -67,10 +69,17 @@ type Operation struct {
 	Call   time.Duration `json:"call"`
 	Return time.Duration `json:"return"`
 	// Group is REALM/SCOPE/GROUP for an Append or a Read.
-	Group  string  `json:"group,omitzero"`
-	Append *Append `json:"append,omitzero"`
-	Read   *Read   `json:"read,omitzero"`
-	Replay *Replay `json:"replay,omitzero"`
+	Group   string   `json:"group,omitzero"`
+	Append  *Append  `json:"append,omitzero"`
+	Read    *Read    `json:"read,omitzero"`
+	Replay  *Replay  `json:"replay,omitzero"`
+	Listing *Listing `json:"listing,omitzero"`
+	// IsRestricted is true if the user is limited to Manifest.GrantedPrefixes.
+	IsRestricted bool `json:"is_restricted,omitzero"`
+	// IsKurrentDB is true if the answer has no positions, seals or duplicate flag, as in that protocol.
+	IsKurrentDB bool `json:"is_kurrentdb,omitzero"`
+	// HasTextError is true if the client reports an error as text, without Stream and CurrentVersion.
+	HasTextError bool `json:"has_text_error,omitzero"`
 	// WantID is the want that the call creates.
 	WantID string     `json:"want_id,omitzero"`
 	Error  *api.Error `json:"error,omitzero"`
@@ -114,11 +123,14 @@ type Read struct {
 
 // Replay is one page of a replay, or consecutive events of a subscription.
 type Replay struct {
-	// Origin is empty for the merged order, which is recorded without filters.
+	// Origin is empty for the merged order. Its filters require the logs of all origins in the history.
 	Origin       string     `json:"origin,omitzero"`
 	After        api.Cursor `json:"after"`
 	StreamPrefix string     `json:"stream_prefix,omitzero"`
 	Types        []string   `json:"types,omitzero"`
+	Since        time.Time  `json:"since,omitzero"`
+	Until        time.Time  `json:"until,omitzero"`
+	Backward     bool       `json:"backward,omitzero"`
 	Stale        bool       `json:"stale,omitzero"`
 	Subscription bool       `json:"subscription,omitzero"`
 	// FinalNode is set in the whole merged replay that each node gives after the load.
@@ -126,7 +138,17 @@ type Replay struct {
 
 	Cursor api.Cursor `json:"cursor"`
 	End    bool       `json:"end,omitzero"`
-	Spans  []Span     `json:"spans,omitzero"`
+	// Spans has the events of a backward page in reverse.
+	Spans []Span `json:"spans,omitzero"`
+}
+
+// Listing is one page of the streams of one origin.
+type Listing struct {
+	Prefix string `json:"prefix"`
+	After  string `json:"after,omitzero"`
+	Limit  int    `json:"limit"`
+	Stale  bool   `json:"stale,omitzero"`
+	api.StreamList
 }
 
 // Span summarizes returned events that have one origin, consecutive positions and consecutive cursors.
@@ -150,6 +172,8 @@ type LogEvent struct {
 	EndsAppend bool         `json:"ends_append,omitzero"`
 	// Fingerprint covers every field that both APIs return, except the cursor.
 	Fingerprint uint64 `json:"fingerprint"`
+	// KurrentFingerprint is the Fingerprint of the event as the KurrentDB protocol returns it.
+	KurrentFingerprint uint64 `json:"kurrent_fingerprint"`
 	// OperationID is the operation that wrote the event; 0 for other writers.
 	OperationID uint64 `json:"operation_id,omitzero"`
 	// Run is the data of a RunScheduled event.

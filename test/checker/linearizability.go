@@ -104,12 +104,16 @@ func (m *groupModel) explainsAnswer(state groupState, observer *Operation) bool 
 	hasOverlap, isDuplicate := m.compareEventIDs(state, observer.Append)
 	switch {
 	case observer.Error == nil:
-		return isDuplicate && observer.Append.isDuplicate()
+		return isDuplicate && (observer.IsKurrentDB || observer.Append.isDuplicate())
 	case observer.Error.Code == api.CodeEventIDConflict:
 		return hasOverlap && !isDuplicate
 	}
 	return !hasOverlap && slices.ContainsFunc(observer.Append.Streams, func(part StreamAppend) bool {
-		return m.causesRefusal(state, part, observer.Error)
+		refusal := observer.Error
+		if observer.HasTextError {
+			refusal = &api.Error{Code: refusal.Code, Stream: part.Stream, CurrentVersion: new(m.findLastVersion(state, part.Stream))}
+		}
+		return m.causesRefusal(state, part, refusal)
 	})
 }
 

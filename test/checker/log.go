@@ -13,8 +13,26 @@ import (
 type realmLog struct {
 	fingerprints []uint64
 	endsAppend   []bool
+	attributes   []eventAttributes
 	// observedEnd is the highest position that an answer has shown.
 	observedEnd api.Position
+}
+
+// eventAttributes has what filters select by.
+type eventAttributes struct {
+	stream, eventType  unique.Handle[string]
+	commitMicroseconds int64
+	kurrentFingerprint uint64
+}
+
+// appendExpected adds the event at position to spans, as the client of operation returns it.
+func (l *realmLog) appendExpected(spans []Span, operation *Operation, position api.Position, cursor api.Cursor) []Span {
+	event := &l.attributes[position-1]
+	origin, _ := api.SplitStream(event.stream.Value())
+	if operation.IsKurrentDB {
+		return appendToSpans(spans, origin, 0, cursor, event.kurrentFingerprint)
+	}
+	return appendToSpans(spans, origin, position, cursor, l.fingerprints[position-1])
 }
 
 func (l *realmLog) end() api.Position { return api.Position(len(l.fingerprints)) }
@@ -39,9 +57,7 @@ type indexedLog struct {
 
 type storedEvent struct {
 	Content
-	stream, eventType  unique.Handle[string]
-	operationID        uint64
-	commitMicroseconds int64
+	operationID uint64
 }
 
 func newIndexedLog(log *realmLog) indexedLog {
@@ -83,7 +99,7 @@ func (c *originCheck) addLogEvent(event *LogEvent) {
 		c.addViolation(PromiseSeal, "an event follows the seal of its stream: %+v", *event)
 	}
 	if position > 1 {
-		if previous := time.UnixMicro(log.eventAt(position - 1).commitMicroseconds); event.Time.Before(previous) {
+		if previous := time.UnixMicro(log.attributes[position-2].commitMicroseconds); event.Time.Before(previous) {
 			c.addViolation(PromiseCommitTime, "the commit time decreases from %v: %+v", previous.UTC(), *event)
 		}
 	}
@@ -93,10 +109,8 @@ func (c *originCheck) addLogEvent(event *LogEvent) {
 	}
 	log.streams[event.Stream] = append(log.streams[event.Stream], position)
 	log.fingerprints, log.endsAppend = append(log.fingerprints, event.Fingerprint), append(log.endsAppend, event.EndsAppend)
-	log.events = append(log.events, storedEvent{
-		Content: event.Content, stream: unique.Make(event.Stream), eventType: unique.Make(event.Type),
-		operationID: event.OperationID, commitMicroseconds: event.Time.UnixMicro(),
-	})
+	log.events = append(log.events, storedEvent{Content: event.Content, operationID: event.OperationID})
+	log.attributes = append(log.attributes, eventAttributes{unique.Make(event.Stream), unique.Make(event.Type), event.Time.UnixMicro(), event.KurrentFingerprint})
 }
 
 func (c *originCheck) checkWholeLog() {

@@ -53,17 +53,17 @@ func (c *mergedCheck) addSpan(span *Span) {
 	c.order, c.end, c.originEnds[span.Origin] = append(c.order, *span), span.lastCursor(), span.lastPosition()
 }
 
-// listSpans returns the events in the cursor range (after, last].
-func (c *mergedCheck) listSpans(after, last api.Cursor) (spans []Span) {
+// listSpans returns the events in the cursor range (after, last] that the replay of operation selects.
+func (c *mergedCheck) listSpans(operation *Operation, after, last api.Cursor) (spans []Span) {
 	index := sort.Search(len(c.order), func(index int) bool { return c.order[index].lastCursor() > after })
 	for cursor := after + 1; cursor <= last; index++ {
 		span := &c.order[index]
 		for log := c.logs[span.Origin]; cursor <= min(last, span.lastCursor()); cursor++ {
-			position, fingerprint := span.Position+api.Position(cursor-span.Cursor), uint64(0)
-			if log != nil {
-				fingerprint = log.fingerprints[position-1]
+			if position := span.Position + api.Position(cursor-span.Cursor); log == nil {
+				spans = appendToSpans(spans, span.Origin, position, cursor, 0)
+			} else if c.selectsEvent(operation, &log.attributes[position-1]) {
+				spans = log.appendExpected(spans, operation, position, cursor)
 			}
-			spans = appendToSpans(spans, span.Origin, position, cursor, fingerprint)
 		}
 	}
 	return spans
@@ -71,7 +71,7 @@ func (c *mergedCheck) listSpans(after, last api.Cursor) (spans []Span) {
 
 // endsAppend is true also for an origin whose log is not in the history.
 func (c *mergedCheck) endsAppend(cursor api.Cursor) bool {
-	span := c.listSpans(cursor-1, cursor)[0]
+	span := c.listSpans(&Operation{Replay: &Replay{}}, cursor-1, cursor)[0]
 	return c.logs[span.Origin] == nil || c.logs[span.Origin].endsAppend[span.Position-1]
 }
 
@@ -88,20 +88,21 @@ func (c *mergedCheck) checkReplay(operation *Operation) {
 	if replay.Subscription {
 		promise = PromiseSubscription
 	}
-	if replay.Cursor < replay.After || replay.Cursor > c.end {
-		c.rejectOperation(promise, operation, "the cursor is not between %d and the end of the merged order, %d", replay.After, c.end)
+	if !replay.hasValidRange(c.end) {
+		c.rejectOperation(promise, operation, "the page exceeds its request or the end of the merged order, %d", c.end)
 		return
 	}
-	if expected := c.listSpans(replay.After, replay.Cursor); !slices.EqualFunc(replay.Spans, expected, c.matchesSpan) {
+	after, last := replay.findExpectedRange()
+	if expected := c.listSpans(operation, after, last); !slices.EqualFunc(replay.Spans, expected, c.matchesSpan) {
 		c.rejectOperation(promise, operation, "expected spans %+v", expected)
 	}
-	if observed := api.Cursor(c.frontier.findValueBefore(operation.Call)); replay.End && !replay.Stale && replay.Cursor < observed {
+	if observed := api.Cursor(c.frontier.findValueBefore(operation.Call)); c.listSpans(operation, last, replay.findRequiredEnd(observed)) != nil {
 		c.rejectOperation(PromiseMonotonicReads, operation, "the replay ends although cursor %d was visible before the call", observed)
 	}
-	if replay.End && replay.Cursor > replay.After && !c.endsAppend(replay.Cursor) {
+	if operation.showsHead() && !c.endsAppend(last) {
 		c.rejectOperation(PromiseAtomicity, operation, "the replay ends within an append")
 	}
-	c.frontier = c.frontier.raiseTo(uint64(replay.Cursor), operation.Return)
+	c.frontier = c.frontier.raiseTo(uint64(last), operation.Return)
 	if replay.FinalNode != "" && replay.After == c.finalCursors[replay.FinalNode] {
 		c.finalCursors[replay.FinalNode] = replay.Cursor
 	}

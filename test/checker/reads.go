@@ -2,7 +2,6 @@ package checker
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/kolvana/realmlog/api"
 )
@@ -42,9 +41,9 @@ func (c *originCheck) checkRead(operation *Operation) {
 	visible, hidden := positions[:read.LastVersion+1], positions[read.LastVersion+1:]
 	var expected []Span
 	for _, position := range selectPage(visible, read) {
-		expected = appendToSpans(expected, c.origin, position, 0, c.log.fingerprints[position-1])
+		expected = c.log.appendExpected(expected, operation, position, 0)
 	}
-	if isSealed := c.log.isSealedAt(read.Stream, read.LastVersion); !slices.Equal(read.Spans, expected) || read.Sealed != isSealed {
+	if isSealed := c.log.isSealedAt(read.Stream, read.LastVersion); !slices.Equal(read.Spans, expected) || read.Sealed != isSealed && !operation.IsKurrentDB {
 		c.rejectOperation(contentPromise, operation, "expected sealed %t and spans %+v", isSealed, expected)
 	}
 	if observed := c.findObservedPosition(operation.Realm, operation); !read.Stale && len(hidden) > 0 && hidden[0] <= observed {
@@ -70,32 +69,30 @@ func selectPage(positions []api.Position, read *Read) (page []api.Position) {
 func (c *originCheck) checkReplay(operation *Operation) {
 	replay := operation.Replay
 	contentPromise, recencyPromise := c.selectPromises(operation)
-	after, cursor := api.Position(replay.After), api.Position(replay.Cursor)
-	if cursor < after || cursor > c.log.end() {
-		c.rejectOperation(contentPromise, operation, "the cursor is not between %d and the end of the final log, %d", after, c.log.end())
+	if !replay.hasValidRange(api.Cursor(c.log.end())) {
+		c.rejectOperation(contentPromise, operation, "the page exceeds its request or the end of the final log, %d", c.log.end())
 		return
 	}
-	if expected := c.listMatches(replay, after, cursor); !slices.Equal(replay.Spans, expected) {
+	after, last := replay.findExpectedRange()
+	if expected := c.listMatches(operation, after, last); !slices.Equal(replay.Spans, expected) {
 		c.rejectOperation(contentPromise, operation, "expected spans %+v", expected)
 	}
-	if observed := c.findObservedPosition(operation.Realm, operation); replay.End && !replay.Stale && c.listMatches(replay, cursor, observed) != nil {
+	if observed := c.findObservedPosition(operation.Realm, operation); c.listMatches(operation, last, replay.findRequiredEnd(api.Cursor(observed))) != nil {
 		c.rejectOperation(recencyPromise, operation, "the replay ends although position %d was visible before the call", observed)
 	}
-	if cursor == after {
-		return
-	}
-	if isFiltered := replay.StreamPrefix != "" || replay.Types != nil; replay.End && !isFiltered && !c.log.endsAppend[cursor-1] {
+	if operation.showsHead() && !c.log.endsAppend[last-1] {
 		c.rejectOperation(PromiseAtomicity, operation, "the replay ends within an append")
 	}
-	c.observePosition(operation.Realm, cursor, operation)
+	if last > after {
+		c.observePosition(operation.Realm, api.Position(last), operation)
+	}
 }
 
-// listMatches returns the events in the range (after, last] that match the filters of replay.
-func (c *originCheck) listMatches(replay *Replay, after, last api.Position) (spans []Span) {
-	for position := after + 1; position <= last; position++ {
-		event := c.log.eventAt(position)
-		if strings.HasPrefix(event.stream.Value(), replay.StreamPrefix) && (replay.Types == nil || slices.Contains(replay.Types, event.eventType.Value())) {
-			spans = appendToSpans(spans, c.origin, position, api.Cursor(position), c.log.fingerprints[position-1])
+// listMatches returns the events in the range (after, last] that the replay of operation selects.
+func (c *originCheck) listMatches(operation *Operation, after, last api.Cursor) (spans []Span) {
+	for cursor := after + 1; cursor <= last; cursor++ {
+		if c.selectsEvent(operation, &c.log.attributes[cursor-1]) {
+			spans = c.log.appendExpected(spans, operation, api.Position(cursor), cursor)
 		}
 	}
 	return spans

@@ -32,6 +32,9 @@ const (
 	PromiseCommitTime      Promise = "commit_time"
 	PromiseAvailability    Promise = "availability"
 	PromiseOwnership       Promise = "ownership"
+	PromisePromptRefusal   Promise = "prompt_refusal"
+	PromiseListing         Promise = "listing"
+	PromiseAuthorization   Promise = "authorization"
 	PromiseErrorCodes      Promise = "error_codes"
 	PromiseOneLiveRun      Promise = "one_live_run"
 	PromiseOneRunOutcome   Promise = "one_run_outcome"
@@ -43,7 +46,7 @@ const maxViolationsPerPromise = 5
 type Report struct {
 	// Violations has the first few messages for each violated promise.
 	Violations map[Promise][]string `json:"violations"`
-	// Counts has the checked operations by kind and outcome, and the logged events and runs.
+	// Counts has the checked operations as KIND/OUTCOME, the successful ones as CLIENT:KIND, and the logged events and runs.
 	Counts                      map[string]int `json:"counts"`
 	AcknowledgedEventsPerSecond float64        `json:"acknowledged_events_per_second"`
 	// MaxUnavailabilitySeconds is the longest time in which a realm with a majority acknowledged no append.

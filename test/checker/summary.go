@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"strconv"
+	"strings"
 
+	"github.com/google/uuid"
 	"github.com/zeebo/xxh3"
 
 	"github.com/kolvana/realmlog/api"
@@ -40,11 +42,23 @@ func computeFingerprint(event *api.Event) uint64 {
 	return xxh3.Hash(strconv.AppendBool(buffer, event.Seal))
 }
 
+// computeKurrentFingerprint applies the mapping of docs/kurrentdb.md.
+func computeKurrentFingerprint(event api.Event) uint64 {
+	if event.Position, event.Seal = 0, false; len(event.ID) != len(uuid.Nil.String()) || uuid.Validate(event.ID) != nil {
+		event.ID = uuid.NewSHA1(uuid.Nil, []byte(event.ID)).String()
+	}
+	if strings.HasSuffix(event.Stream, "/$realm") {
+		event.Type = "$" + event.Type
+	}
+	return computeFingerprint(&event)
+}
+
 // SummarizeLogEvent returns the recorded form of an event in a final log.
 func SummarizeLogEvent(event *api.Event) LogEvent {
 	summary := LogEvent{
 		Content: summarizeContent(&event.NewEvent), Stream: event.Stream, Version: event.Version, Position: event.Position,
 		Type: event.Type, Time: event.Time, EndsAppend: event.EndsAppend, Fingerprint: computeFingerprint(event),
+		KurrentFingerprint: computeKurrentFingerprint(*event),
 	}
 	// A malformed value stays zero, which the checks report.
 	summary.OperationID, _ = strconv.ParseUint(string(event.Metadata), 10, 64)

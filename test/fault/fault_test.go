@@ -28,6 +28,7 @@ func init() {
 	flag.IntVar(&soakPlan.Nodes, "nodes", 5, "nodes per site")
 	flag.IntVar(&soakPlan.HQNodes, "hq-nodes", 5, "nodes of headquarters")
 	flag.IntVar(&soakPlan.Workers, "workers", 2, "workers per realm; 0 disables builds")
+	flag.Float64Var(&soakPlan.extendedRate, "extended-rate", 0, "further requests per second and realm, of all forms and through all interfaces; above 0 it enables TLS")
 	flag.BoolVar(&soakPlan.hasRandomTopology, "random-topology", true, "add random links and mirrors between sites")
 	flag.DurationVar(&soakPlan.faultInterval, "fault-interval", 4*time.Second, "longest time between two faults of one realm")
 	flag.DurationVar(&soakPlan.linkOutage, "link-outage", 40*time.Second, "longest outage of a link")
@@ -40,7 +41,7 @@ func TestSoak(t *testing.T) {
 	}
 	p := soakPlan
 	p.Seed, p.faultClasses = cmp.Or(p.Seed, uint64(rand.Uint32())), strings.Fields(strings.ReplaceAll(*soakFaults, ",", " "))
-	require.Subset(t, faultClasses, p.faultClasses, "-faults has an unknown class")
+	require.Subset(t, append([]string{classMember}, faultClasses...), p.faultClasses, "-faults has an unknown class")
 	runPlan(t, p)
 }
 
@@ -83,4 +84,21 @@ func TestPromisesHoldInANetworkThatIsNeverWhole(t *testing.T) {
 	p := newShortPlan(5, harness.Shape{Sites: 3, Nodes: 1, HQNodes: 3, Workers: 1}, classLink, classKill)
 	p.hasRandomTopology, p.OperationsPerSecond = true, 60
 	requireCoverage(t, p, "remote_append/ok", "remote_read/ok", "run/RunSucceeded")
+}
+
+func TestPromisesHoldThroughEveryInterfaceWithTLS(t *testing.T) {
+	p := newShortPlan(6, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3}, classKill, classDisk, classLink)
+	p.extendedRate, p.linkOutage = 60, 3*time.Second
+	requireCoverage(t, p, "unary:append", "cli:append", "cli:read", "kurrentdb:append", "kurrentdb:read",
+		"listing/ok", "backward_replay/ok", "append/permission_denied", "read/permission_denied")
+}
+
+func TestPromisesHoldWhileMembersAreReplaced(t *testing.T) {
+	requireCoverage(t, newShortPlan(7, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 5}, classMember, classOutage), "remote_read/ok")
+}
+
+func TestAppendsAcrossASilentLinkAreRefusedPromptly(t *testing.T) {
+	p := newShortPlan(8, harness.Shape{Sites: 1, Nodes: 3, HQNodes: 3}, classLink)
+	p.linkOutage = time.Hour
+	requireCoverage(t, p, "unroutable_append/owner_unreachable")
 }

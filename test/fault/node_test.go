@@ -38,6 +38,7 @@ func listNodeFaults() []nodeFault {
 		{classPartition, "blackhole peer links", newPeerLinkFault(linkproxy.Settings{State: linkproxy.StateBlackhole})},
 		{classPartition, "slow peer links", newPeerLinkFault(linkproxy.Settings{RTTMilliseconds: 200, JitterMilliseconds: 800})},
 		{classPartition, "peer links drop large messages", newPeerLinkFault(linkproxy.Settings{MTUBytes: 600})},
+		{classMember, "remove, and add with an empty disk", injectReplacement},
 	}
 	for _, fault := range diskFaults {
 		faults = append(faults, nodeFault{classDisk, fault.name, fault.injectAndRestart})

@@ -30,8 +30,10 @@ const (
 	classClock     = "clock"
 	classWorker    = "worker"
 	classLink      = "link"
+	classMember    = "member"
 )
 
+// faultClasses are the default of TestSoak. A further class would change the plan of each seed.
 var faultClasses = []string{classKill, classPause, classDisk, classPartition, classOutage, classClock, classWorker, classLink}
 
 const (
@@ -45,6 +47,8 @@ type plan struct {
 	harness.Shape
 	faultClasses      []string
 	hasRandomTopology bool
+	// extendedRate, if positive, enables TLS and a traffic.ExtendedWorkload of that rate.
+	extendedRate float64
 
 	duration, faultInterval, linkOutage, settleTimeout time.Duration
 }
@@ -77,8 +81,12 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	if p.Workers == 0 {
 		p.BuildRequestsPerSecond = 0
 	}
-	i := &injector{plan: p, t: t, local: harness.Start(t, options), links: listLinks(options)}
-	i.startSession()
+	config := traffic.Config{Workload: p.Workload, Links: listLinks(options)}
+	if p.extendedRate > 0 {
+		options.CertificateDirectory = configureExtendedLoad(t, p, &config)
+	}
+	i := &injector{plan: p, t: t, local: harness.Start(t, options), links: config.Links}
+	i.startSession(config)
 
 	faultError := i.runSources(random)
 	finishing, cancel := context.WithCancel(t.Context())
@@ -97,7 +105,7 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	return report
 }
 
-func (i *injector) startSession() {
+func (i *injector) startSession(config traffic.Config) {
 	directory, err := os.MkdirTemp("", "realmlog-history-")
 	require.NoError(i.t, err)
 	i.t.Cleanup(func() {
@@ -107,7 +115,7 @@ func (i *injector) startSession() {
 			require.NoError(i.t, os.RemoveAll(directory))
 		}
 	})
-	config := traffic.Config{Workload: i.Workload, Links: i.links, Directory: directory}
+	config.Directory = directory
 	for _, node := range i.local.Nodes() {
 		config.HTTPAddresses = append(config.HTTPAddresses, node.HTTPAddress)
 	}

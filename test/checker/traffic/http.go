@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet"
 )
 
@@ -23,9 +24,9 @@ type httpStore struct {
 	baseURL string
 }
 
-func newHTTPStore(address string) httpStore {
+func newHTTPStore(address string, credentials login.Credentials) httpStore {
 	transport := &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 20 * time.Second}
-	return httpStore{client: &http.Client{Transport: transport}, baseURL: "http://" + address}
+	return httpStore{client: credentials.NewHTTPClient(transport), baseURL: credentials.FormatBaseURL(address)}
 }
 
 func (h httpStore) Close() error {
@@ -68,6 +69,7 @@ func decodeEvents(encoded ...httpEvent) (events []api.Event) {
 type httpAnswer struct {
 	Results     []api.AppendResult `json:"results"`
 	Events      []httpEvent        `json:"events"`
+	Streams     []api.StreamInfo   `json:"streams"`
 	LastVersion api.Version        `json:"last_version"`
 	Sealed      bool               `json:"sealed"`
 	Cursor      api.Cursor         `json:"cursor"`
@@ -134,6 +136,14 @@ func buildReplayQuery(request api.ReadEventsRequest) url.Values {
 	if request.Filter.StreamPrefix != "" {
 		query.Set("stream_prefix", request.Filter.StreamPrefix)
 	}
+	for name, bound := range map[string]time.Time{"since": request.Filter.Since, "until": request.Filter.Until} {
+		if !bound.IsZero() {
+			query.Set(name, bound.Format(time.RFC3339Nano))
+		}
+	}
+	if request.Backward {
+		query.Set("direction", "backward")
+	}
 	return query
 }
 
@@ -142,6 +152,14 @@ func (h httpStore) ReadEvents(ctx context.Context, request api.ReadEventsRequest
 	query.Set("after", fmt.Sprint(request.After))
 	answer, err := h.fetchAnswer(ctx, http.MethodGet, "/v1/events?"+query.Encode(), nil, api.CodeUnavailable)
 	return api.EventPage{Events: decodeEvents(answer.Events...), Cursor: answer.Cursor, End: answer.End}, err
+}
+
+func (h httpStore) ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error) {
+	query := buildPageQuery(request.Limit, request.Stale)
+	query.Set("prefix", request.Prefix)
+	query.Set("after", request.After)
+	answer, err := h.fetchAnswer(ctx, http.MethodGet, "/v1/streams?"+query.Encode(), nil, api.CodeUnavailable)
+	return api.StreamList{Streams: answer.Streams, End: answer.End}, err
 }
 
 func (h httpStore) SubscribeEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.Event, error] {

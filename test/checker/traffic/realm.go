@@ -16,11 +16,12 @@ import (
 	"github.com/kolvana/realmlog/test/checker"
 )
 
-// store is what the Go client and the HTTP API have in common.
+// store is what all client interfaces have in common.
 type store interface {
 	Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error)
 	ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error)
 	ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error)
+	ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error)
 	SubscribeEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.Event, error]
 	Close() error
 }
@@ -36,6 +37,10 @@ type endpoint struct {
 	store
 	name       string
 	hasRetries bool
+	// traits has the flags that each operation through the endpoint is recorded with.
+	traits checker.Operation
+	// limitAppend, if set, returns the part of an append that the interface can express.
+	limitAppend func(api.StreamAppend) api.StreamAppend
 }
 
 // withRandomTimeout bounds a call. A few calls are abandoned while they are in flight.
@@ -55,6 +60,8 @@ type realm struct {
 	nodeClients []*client.Client
 	// singleAttemptEndpoints has the gRPC and HTTP API of each node.
 	singleAttemptEndpoints []endpoint
+	// extendedEndpoints has each interface of each node for each user.
+	extendedEndpoints []endpoint
 	// origins are those of Mirrors that are part of the run.
 	origins []*realm
 
@@ -63,7 +70,9 @@ type realm struct {
 	acknowledgedCallTime atomic.Int64
 	// recentCursors has a recently returned api.Cursor by origin, and that of the merged order under "".
 	recentCursors sync.Map
-	wantCount     atomic.Int64
+	// recentCommitTime is the time.Time of an event that an extended replay has returned.
+	recentCommitTime atomic.Value
+	wantCount        atomic.Int64
 }
 
 const retryingClientName = "client"
@@ -102,7 +111,7 @@ func (s *Session) connectRealms(ctx context.Context, httpAddresses []string) err
 
 func (s *Session) connectNode(ctx context.Context, httpAddress string) error {
 	var status api.Status
-	httpAPI := newHTTPStore(httpAddress)
+	httpAPI := newHTTPStore(httpAddress, s.credentials)
 	err := fleet.Poll(ctx, func() (err error) {
 		if status, err = httpAPI.fetchStatus(ctx); err != nil {
 			return err
@@ -123,19 +132,19 @@ func (s *Session) connectNode(ctx context.Context, httpAddress string) error {
 		}
 	}
 	config := client.Config{Endpoints: []string{httpAddress}, DisableDiscovery: true, RetryTimeout: time.Minute}
-	retrying, err := client.New(config)
+	retrying, err := s.credentials.NewClient(config)
 	if err != nil {
 		return err
 	}
 	local.nodeClients = append(local.nodeClients, retrying)
 	config.RetryTimeout = -1
-	singleAttempt, err := client.New(config)
+	singleAttempt, err := s.credentials.NewClient(config)
 	if err != nil {
 		return err
 	}
 	local.singleAttemptEndpoints = append(local.singleAttemptEndpoints,
 		endpoint{store: grpcStore{singleAttempt}, name: "grpc " + status.Node}, endpoint{store: httpAPI, name: "http " + status.Node})
-	return nil
+	return s.connectExtendedEndpoints(local, status)
 }
 
 func (s *Session) findOrAddRealm(status api.Status) (local *realm, err error) {
@@ -151,7 +160,7 @@ func (s *Session) findOrAddRealm(status api.Status) (local *realm, err error) {
 		config.Endpoints = append(config.Endpoints, member.GRPCAddress)
 	}
 	local = &realm{Realm: checker.Realm{Name: status.Realm}, groups: groupPool{prefix: status.Realm + "/" + s.manifest.Scope + "/"}}
-	if local.client, err = client.New(config); err != nil {
+	if local.client, err = s.credentials.NewClient(config); err != nil {
 		return nil, err
 	}
 	s.realms, s.realmsByName[local.Name] = append(s.realms, local), local
@@ -163,7 +172,7 @@ func (s *Session) closeClients() {
 		for _, opened := range append(local.nodeClients, local.client) {
 			_ = opened.Close()
 		}
-		for _, opened := range local.singleAttemptEndpoints {
+		for _, opened := range slices.Concat(local.singleAttemptEndpoints, local.extendedEndpoints) {
 			_ = opened.Close()
 		}
 	}

@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -17,11 +18,11 @@ func (s *Session) sendStoreRequest(ctx context.Context, random *rand.Rand, local
 	defer cancel()
 	switch choice := random.IntN(100); {
 	case choice < 50:
-		s.sendAppend(ctx, random, local, local)
+		s.sendAppend(ctx, random, local, local, local.chooseEndpoint(random))
 	case choice < 58:
-		s.sendAppend(ctx, random, local, chooseForwardingTarget(random, local))
+		s.sendAppend(ctx, random, local, chooseForwardingTarget(random, local), local.chooseEndpoint(random))
 	case choice < 85:
-		s.readStream(ctx, random, local)
+		s.readStream(ctx, random, local, local.chooseEndpoint(random))
 	case choice < 86:
 		s.subscribeToStream(ctx, random, local)
 	default:
@@ -37,11 +38,14 @@ func chooseForwardingTarget(random *rand.Rand, local *realm) *realm {
 	return ChooseItem(random, local.origins...)
 }
 
-func (s *Session) sendAppend(ctx context.Context, random *rand.Rand, local, owner *realm) {
-	target, group := local.chooseEndpoint(random), owner.groups.reserveOperation(random)
+func (s *Session) sendAppend(ctx context.Context, random *rand.Rand, local, owner *realm, target endpoint) {
+	group := owner.groups.reserveOperation(random)
 	appends := group.generateAppend(random, s.workload)
+	if target.limitAppend != nil {
+		appends = []api.StreamAppend{target.limitAppend(cloneAppends(appends, nil)[0])}
+	}
 	record := &checker.Append{Streams: checker.SummarizeAppends(appends), HasRetries: target.hasRetries}
-	operation := s.beginOperation(local, target.name)
+	operation := s.beginCall(local, target)
 	results, err := target.Append(ctx, cloneAppends(appends, checker.EncodeMetadata(operation.ID))...)
 	operation.Group, operation.Append, record.Results = group.name, record, results
 	s.endOperation(operation, owner.Name, err)
@@ -56,17 +60,18 @@ func (s *Session) sendAppend(ctx context.Context, random *rand.Rand, local, owne
 	}
 }
 
-func (s *Session) readStream(ctx context.Context, random *rand.Rand, local *realm) {
-	target, origin := local.chooseEndpoint(random), local.chooseOrigin(random)
+func (s *Session) readStream(ctx context.Context, random *rand.Rand, local *realm, target endpoint) {
+	origin := local.chooseOrigin(random)
 	group := origin.groups.reserveOperation(random)
 	read := &checker.Read{
 		Stream: group.formatStream(random.IntN(checker.GroupStreamCount)), From: api.Version(random.IntN(10 * s.workload.BatchEvents)),
 		Backward: random.IntN(2) == 0, Limit: 1 + random.IntN(maxStreamPageEvents), Stale: random.IntN(5) == 0,
 	}
-	if read.Backward && random.IntN(2) == 0 {
-		read.From = api.StreamEnd
+	// The clients with text errors return events only, so the first event must show the last version.
+	if read.Backward && random.IntN(2) == 0 || target.traits.HasTextError {
+		read.From, read.Backward, read.Stale = api.StreamEnd, true, read.Stale && !target.traits.IsKurrentDB
 	}
-	operation := s.beginOperation(local, target.name)
+	operation := s.beginCall(local, target)
 	page, err := target.ReadStream(ctx, api.ReadStreamRequest{Stream: read.Stream, From: read.From, Backward: read.Backward, Limit: read.Limit, Stale: read.Stale})
 	if api.CodeOf(err) == api.CodeNotFound {
 		page, err = api.StreamPage{LastVersion: api.NoStream}, nil
@@ -122,12 +127,15 @@ func (s *Session) readEvents(ctx context.Context, random *rand.Rand, local *real
 	target, replay := local.chooseEndpoint(random), generateReplay(random, local)
 	request := buildReplayRequest(replay)
 	request.Limit = 1 + random.IntN(200)
-	operation := s.beginOperation(local, target.name)
+	operation := s.beginCall(local, target)
 	page, err := target.ReadEvents(ctx, request)
 	s.endReplay(operation, replay, page, err)
 }
 
 func (s *Session) endReplay(operation *checker.Operation, replay checker.Replay, page api.EventPage, err error) {
+	if replay.Backward {
+		slices.Reverse(page.Events)
+	}
 	replay.Cursor, replay.End, replay.Spans = page.Cursor, page.End, checker.AppendSpans(nil, page.Events...)
 	operation.Replay = &replay
 	s.endOperation(operation, replay.Origin, err)

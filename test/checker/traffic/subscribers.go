@@ -25,25 +25,28 @@ func (s *Session) startSubscribers(ctx context.Context, seeds *rand.Rand, local 
 		replays = append(replays, checker.Replay{Origin: ChooseItem(seeds, local.origins...).Name})
 	}
 	for _, replay := range replays {
-		random := DeriveRandom(seeds)
-		s.loops.Go(func() {
-			for replay.Subscription = true; notify.Sleep(ctx, resubscriptionDelay) == nil; {
-				replay.Stale = random.IntN(3) == 0
-				replay.After = s.subscribeOnce(ctx, random, local, replay)
-			}
-		})
+		s.startSubscriber(ctx, DeriveRandom(seeds), local, local.chooseEndpoint, replay)
 	}
 }
 
+func (s *Session) startSubscriber(ctx context.Context, random *rand.Rand, local *realm, chooseEndpoint func(*rand.Rand) endpoint, replay checker.Replay) {
+	s.loops.Go(func() {
+		for replay.Subscription = true; notify.Sleep(ctx, resubscriptionDelay) == nil; {
+			replay.Stale = random.IntN(3) == 0
+			replay.After = s.subscribeOnce(ctx, random, local, chooseEndpoint, replay)
+		}
+	})
+}
+
 // subscribeOnce follows replay through a random endpoint for a random time, and returns the cursor to resume from.
-func (s *Session) subscribeOnce(ctx context.Context, random *rand.Rand, local *realm, replay checker.Replay) api.Cursor {
+func (s *Session) subscribeOnce(ctx context.Context, random *rand.Rand, local *realm, chooseEndpoint func(*rand.Rand) endpoint, replay checker.Replay) api.Cursor {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(random.Int64N(int64(maxSubscriptionDuration))))
 	defer cancel()
-	target := local.chooseEndpoint(random)
-	operation, page := s.beginOperation(local, target.name), api.EventPage{Cursor: replay.After}
+	target := chooseEndpoint(random)
+	operation, page := s.beginCall(local, target), api.EventPage{Cursor: replay.After}
 	recordPage := func(err error) {
 		s.endReplay(operation, replay, page, err)
-		operation, replay.After, page.Events = s.beginOperation(local, target.name), page.Cursor, nil
+		operation, replay.After, page.Events = s.beginCall(local, target), page.Cursor, nil
 	}
 	err := receiveEvents(ctx, target.SubscribeEvents(ctx, buildReplayRequest(replay)), func(event api.Event) {
 		if page.Events, page.Cursor = append(page.Events, event), event.Cursor; len(page.Events) == eventsPerSubscriptionRecord {

@@ -1,8 +1,9 @@
-// Package traffic sends a random mix of requests to running realms, through the
-// Go client and HTTP, and records them as a history for package checker.
+// Package traffic sends a random mix of requests to running realms, through each
+// client interface, and records them as a history for package checker.
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/checker"
 )
@@ -63,11 +65,20 @@ type Config struct {
 	Links []checker.Link
 	// Directory receives the history.
 	Directory string
+	// Scope is the path element after the realm in all names. Empty selects a new one.
+	Scope string
+	// Admin authenticates a user without restrictions. The zero value selects plain connections.
+	Admin login.Settings
+	// Extended is a second load, if its rate is positive.
+	Extended ExtendedWorkload
 }
 
 // Session is a running, recorded load. Methods other than Finish are safe for concurrent use.
 type Session struct {
 	workload        Workload
+	extended        ExtendedWorkload
+	admin           login.Settings
+	credentials     login.Credentials
 	history         *checker.Writer
 	realms          []*realm
 	realmsByName    map[string]*realm
@@ -85,8 +96,13 @@ func Start(ctx context.Context, config Config) (_ *Session, err error) {
 	if config.OperationsPerSecond <= 0 || config.BatchEvents < 1 || config.BatchEvents > maxBatchEvents {
 		return nil, fmt.Errorf("rate %v must be positive and batch-events %d between 1 and %d", config.OperationsPerSecond, config.BatchEvents, maxBatchEvents)
 	}
-	s := &Session{workload: config.Workload, realmsByName: map[string]*realm{}}
-	s.manifest = checker.Manifest{Scope: "check-" + strconv.FormatInt(time.Now().UnixMicro(), 36), Links: config.Links}
+	s := &Session{workload: config.Workload, extended: config.Extended, admin: config.Admin, realmsByName: map[string]*realm{}}
+	s.manifest = checker.Manifest{
+		Scope: cmp.Or(config.Scope, "check-"+strconv.FormatInt(time.Now().UnixMicro(), 36)), Links: config.Links, GrantedPrefixes: config.Extended.GrantedPrefixes,
+	}
+	if s.credentials, err = login.Load(config.Admin); err != nil {
+		return nil, err
+	}
 	if s.history, err = checker.NewWriter(config.Directory); err != nil {
 		return nil, err
 	}
@@ -108,6 +124,7 @@ func Start(ctx context.Context, config Config) (_ *Session, err error) {
 		}
 		s.startSubscribers(ctx, seeds, local)
 	}
+	s.startExtendedLoad(ctx, seeds)
 	return s, nil
 }
 
@@ -173,6 +190,13 @@ func (s *Session) WaitForAcknowledgement(ctx context.Context, realmName string) 
 // beginOperation returns the record of a call that starts now.
 func (s *Session) beginOperation(local *realm, clientName string) *checker.Operation {
 	return &checker.Operation{ID: s.lastOperationID.Add(1), Realm: local.Name, Client: clientName, Call: s.Elapsed()}
+}
+
+// beginCall is beginOperation for a call through target.
+func (s *Session) beginCall(local *realm, target endpoint) *checker.Operation {
+	operation := s.beginOperation(local, target.name)
+	operation.IsRestricted, operation.IsKurrentDB, operation.HasTextError = target.traits.IsRestricted, target.traits.IsKurrentDB, target.traits.HasTextError
+	return operation
 }
 
 // endOperation records a call on the log of origin or, if origin is empty, on the merged order.
