@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/storage/index"
@@ -41,6 +43,7 @@ type Log struct {
 	index           *index.Index
 	source          *indexSource
 	readConcurrency int
+	readAheadSlots  *semaphore.Weighted
 
 	// writeMutex is held while the event log and the index differ.
 	writeMutex sync.Mutex
@@ -57,7 +60,8 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{Log: events, source: newIndexSource(events, options), readConcurrency: options.Resources.readConcurrency}
+	l := &Log{Log: events, source: newIndexSource(events, options), readAheadSlots: options.Resources.readAheadSlots,
+		readConcurrency: options.Resources.readConcurrency}
 	if options.TruncateAfter != nil {
 		err = events.Truncate(*options.TruncateAfter)
 	}

@@ -63,6 +63,9 @@ func (l *Log) ReadRange(request RangeRequest) (RangePage, error) {
 	case query.First <= query.Last:
 		page.Next, page.Done = query.Start(), false
 	}
+	if len(page.Events) > 0 && !request.Backward && query.StreamPrefix == "" && len(query.Types) == 0 {
+		l.startReadAhead(page.Events, l.End(), len(page.Events) < len(positions))
+	}
 	return page, nil
 }
 

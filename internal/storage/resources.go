@@ -5,6 +5,8 @@ import (
 	"context"
 	"runtime"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/storage/index"
 )
@@ -29,6 +31,7 @@ type Resources struct {
 	blocks             *eventlog.Cache
 	indexes            *index.Resources
 	readConcurrency    int
+	readAheadSlots     *semaphore.Weighted
 	segmentBytes       int64
 	encodeInBackground bool
 }
@@ -40,6 +43,7 @@ func NewResources(options ResourceOptions) *Resources {
 		indexes:            index.NewResources(options.Index),
 		segmentBytes:       options.SegmentBytes,
 		encodeInBackground: options.EncodeInBackground,
+		readAheadSlots:     semaphore.NewWeighted(maxReadAheadCount),
 		readConcurrency:    cmp.Or(options.ReadConcurrency, min(8, max(2, runtime.GOMAXPROCS(0)/2))),
 	}
 }
