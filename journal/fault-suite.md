@@ -24,8 +24,7 @@ docs/guarantees.md has their limits. The names are those of the checks.
 | Design | Merged cursors hold on every node. Subscriptions have no gap. | `merged_order`, `subscription` |
 | Design | Commit times never decrease and ignore one wrong clock. | `commit_time` |
 
-Not checked on histories: how promptly an unreachable owner is refused, time filters, filters on the merged order,
-backward replays, job processes (only their events), membership changes and restores. Process kills keep the page cache,
+[audit.md](audit.md) adds further checks. Not checked on histories: job processes (only their events) and restores. Process kills keep the page cache,
 so a missing fsync is invisible here.
 
 ## Decisions

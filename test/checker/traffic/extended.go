@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -27,7 +28,12 @@ type ExtendedWorkload struct {
 	GrantedPrefixes []string
 }
 
-const extendedSubscriberCount = 8
+const (
+	extendedSubscriberCount = 8
+	// concurrentPageCount pages of longPageEvents exceed the flow control window of one connection.
+	concurrentPageCount = 6
+	longPageEvents      = 3000
+)
 
 func (s *Session) connectExtendedEndpoints(local *realm, status api.Status) error {
 	if s.extended.OperationsPerSecond <= 0 {
@@ -73,6 +79,8 @@ func (s *Session) sendExtendedRequest(ctx context.Context, random *rand.Rand, lo
 	ctx, cancel := withRandomTimeout(ctx, random)
 	defer cancel()
 	switch target, choice := local.chooseExtendedEndpoint(random), random.IntN(100); {
+	case choice < 2:
+		s.readLongPages(ctx, random, local, target)
 	case choice < 30:
 		s.sendAppend(ctx, random, local, local.chooseOrigin(random), target)
 	case choice < 45:
@@ -128,10 +136,22 @@ func generateFilteredReplay(random *rand.Rand, local *realm, target endpoint) ch
 
 func (s *Session) readFilteredEvents(ctx context.Context, random *rand.Rand, local *realm, target endpoint) {
 	replay := generateFilteredReplay(random, local, target)
+	s.readPage(ctx, random, local, target, replay, 1+random.IntN(ChooseItem(random, 3, 20, 20, 200, 200, 200, 1000, api.MaxPageEvents)))
+}
+
+// readLongPages makes a node encode pages in pooled buffers while earlier ones still wait to be sent.
+func (s *Session) readLongPages(ctx context.Context, seeds *rand.Rand, local *realm, target endpoint) {
+	var reads sync.WaitGroup
+	for index := range concurrentPageCount {
+		random := DeriveRandom(seeds)
+		reads.Go(func() { s.readPage(ctx, random, local, target, checker.Replay{Backward: index%2 == 0}, longPageEvents) })
+	}
+	reads.Wait()
+}
+
+func (s *Session) readPage(ctx context.Context, random *rand.Rand, local *realm, target endpoint, replay checker.Replay, limit int) {
 	request := buildReplayRequest(replay)
-	request.Backward, request.Filter.Since, request.Filter.Until = replay.Backward, replay.Since, replay.Until
-	// A node loads and encodes a long page on several goroutines, in pooled buffers.
-	request.Limit = 1 + random.IntN(ChooseItem(random, 3, 20, 20, 200, 200, 200, 1000, api.MaxPageEvents))
+	request.Limit, request.Backward, request.Filter.Since, request.Filter.Until = limit, replay.Backward, replay.Since, replay.Until
 	operation := s.beginCall(local, target)
 	page, err := target.ReadEvents(ctx, request)
 	if len(page.Events) > 0 {

@@ -23,6 +23,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/test/checker"
 	"github.com/kolvana/realmlog/test/checker/traffic"
@@ -36,9 +37,9 @@ type options struct {
 }
 
 func main() {
-	o := options{Config: traffic.Config{Workload: traffic.DefaultWorkload}, limits: checker.DefaultLimits}
+	o := options{Config: traffic.Config{Workload: traffic.DefaultWorkload, Admin: login.ReadEnvironment()}, limits: checker.DefaultLimits}
 	o.RegisterFlags(flag.CommandLine)
-	flag.StringVar(&o.endpoints, "endpoints", "", "comma-separated HTTP HOST:PORT of every node of one or more realms, without TLS; empty checks -history only")
+	flag.StringVar(&o.endpoints, "endpoints", "", "comma-separated HTTP HOST:PORT of every node of one or more realms; empty checks -history only")
 	flag.StringVar(&o.Directory, "history", "", "directory of the history (required)")
 	flag.DurationVar(&o.duration, "duration", time.Minute, "duration of the load; SIGINT or SIGTERM ends it early")
 	flag.DurationVar(&o.settleTimeout, "settle-timeout", 5*time.Minute, "time for all nodes to be ready and current, before and after the load")

@@ -1,0 +1,67 @@
+# Audit of the promises
+
+## Problem
+
+The fault suite ran without TLS, through two of five client interfaces, and with forward replays only. Reads,
+subscriptions, block encoding and admission were optimized after it was written. docs/guarantees.md lists the promises.
+
+## Decisions
+
+**A second load, not a changed one.** The new requests come from a loop of their own, so each existing seed keeps its
+plan. For the same reason the fault class `member` is not in the soak's default.
+
+**Lossy clients are checked against the same log.** The KurrentDB protocol returns no position, seal or duplicate flag,
+and it and the command line report conflicts as text. A separate, weaker check per client was rejected. Instead an
+operation says what its answer lacks, and the checker predicts the rest from the final log. This and filters on the merged
+order raise the checker's memory from 9 to 41 bytes per event.
+
+**Promptness is checked only where it is exact.** A paused node also delays a refusal, so a required share of prompt
+refusals would have been either weak or flaky. `prompt_refusal` skips appends near other faults, and has a plan with
+one silent link. In a soak with all faults it checks almost nothing.
+
+## Planted bugs
+
+Each was planted in a copy of the product, up to three per copy, and run once against a 20 s plan on a loaded machine.
+
+| Bug | Reported as |
+| --- | --- |
+| Replays ignore grants; stream reads ignore grants; a listing always claims its end | `merged_order`, `one_order`, `remote_prefix`, `subscription`, `authorization`, `listing` |
+| A backward cursor is off by one; KurrentDB appends ignore the revision | `merged_order`, `one_order`, `remote_prefix`, `linearizability` |
+| gRPC rounds time bounds down; the command line ignores `--id` | The checks of replays, `durability`, `linearizability` |
+| Link timeouts are ten times as long | `prompt_refusal` |
+| A page's buffers return to their pool before gRPC has sent them | Missed at first; then `merged_order`, once |
+
+I expected occasional long pages to expose the last one. It needs a second long page to be encoded on the same node while
+the first waits for flow control. One request in 50 is now six concurrent long pages on one endpoint.
+
+A history cannot show a lost wake-up, because a waiting read repeats itself every 1 to 5 s. A test now appends each event
+only after the previous one arrived. It also passed in a copy with those timers set to hours.
+
+## Unreadable sectors
+
+A sector that always returned EIO kept a node from booting. With the fix disabled, the new simulation fails for the WAL,
+the identity file, every tail and four segments.
+
+| Option | Verdict |
+| --- | --- |
+| Treat every EIO as corruption | The nodes of a site share a power feed. A brief failure of three disks would discard three WALs and need a restore. |
+| Count failed boots in a file | It needs a supervisor that restarts the node, and state on the suspect disk. |
+| Repeat the read, with a synced write before each repetition | Chosen. A disk that writes but cannot read one page five times has lost that page. |
+
+An event log keeps the readable pages, with zeroes for the rest, so only the affected blocks are fetched. The file is
+replaced, not repaired in place: Linux reads a page before it changes a part of it, so that write fails too. The WAL is
+discarded whole, because zeroes at its end would pass for a torn write. This ran on the simulated disk only.
+
+## Results
+
+No violation by the product was found, and reading the optimized paths found no defect. The host had 32 cores and a load
+average of 50 to 320. All runs had TLS, every interface and every fault class.
+
+| Seed | Nodes | Faults for | Faults | Acknowledged events |
+| --- | --- | --- | --- | --- |
+| 2896483864 | 15 | 120 s | 156 | 113,738 |
+| 4287953901, up to 100 events per stream and append | 6 | 100 s | 75 | 540,543 |
+| 46791823, race detector | 6 | 90 s | 69 | 14,381 |
+
+Not checked on histories: KurrentDB filters, stream subscriptions and forward stream reads, imports, named consumers,
+client certificates and tokens, and builds as a restricted user. Scripted tests cover them.
