@@ -39,8 +39,8 @@ func (s CatchupScenario) countHQFaults() (count int) {
 	return count
 }
 
-// selectHQVictims returns the indexes of the nodes that faults kills.
-func selectHQVictims(faults []string, leaderIndex, nodeCount int) (indexes []int) {
+// selectHQFaultTargets returns the indexes of the nodes that faults kills.
+func selectHQFaultTargets(faults []string, leaderIndex, nodeCount int) (indexes []int) {
 	if slices.Contains(faults, FaultHQLeader) {
 		indexes = append(indexes, leaderIndex)
 	}
@@ -78,7 +78,7 @@ func (c *catchup) injectHQFaults(ctx context.Context, recordFault func(descripti
 		return err
 	}
 	nodes := c.hq.local.Nodes
-	for _, index := range selectHQVictims(c.scenario.Faults, slices.Index(nodes, leader), len(nodes)) {
+	for _, index := range selectHQFaultTargets(c.scenario.Faults, slices.Index(nodes, leader), len(nodes)) {
 		killNode(nodes[index], recordFault)
 	}
 	return nil

@@ -166,7 +166,7 @@ func waitForHQFault(r *run, options HQNodeOptions) (isDue bool, err error) {
 	r.sleepUntil(healAt.Add(-healPreparationTime))
 	status, err := hq.client.Status(r.ctx)
 	leaderIndex := slices.IndexFunc(options.buildConfig().Members, func(member api.Member) bool { return member.Name == status.Leader })
-	if err != nil || !slices.Contains(selectHQVictims(options.Scenario.Faults, leaderIndex, len(options.Layout.Hosts)), options.NodeNumber-1) {
+	if err != nil || !slices.Contains(selectHQFaultTargets(options.Scenario.Faults, leaderIndex, len(options.Layout.Hosts)), options.NodeNumber-1) {
 		return false, err
 	}
 	r.sleepUntil(healAt.Add(time.Duration(options.Scenario.FaultDelay)))

@@ -69,7 +69,8 @@ func (t *throttle) newPace(shared *rate.Limiter, hasBacklog *atomic.Bool) func(c
 	// unusedBytes is the rest of the last turn. Whole turns keep the shares independent of the sizes of reads.
 	unusedBytes := 0
 	return func(ctx context.Context, byteCount int) error {
-		if !hasBacklog.Load() && allowance.AllowN(time.Now(), byteCount) {
+		// A backlog empties the allowance, or the last events of all origins would arrive unpaced.
+		if allowance.AllowN(time.Now(), byteCount) && !hasBacklog.Load() {
 			return nil
 		}
 		for unusedBytes -= byteCount; unusedBytes < 0; unusedBytes += turnBytes {

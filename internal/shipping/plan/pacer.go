@@ -21,7 +21,7 @@ const (
 	rateIncrease      = 1.02
 	rateDecrease      = 0.9
 	// A latency is high above latencyFactor times its baseline plus latencySlack.
-	latencyFactor = 1.5
+	latencyFactor = 1.4
 	latencySlack  = time.Millisecond
 	// After appendPause without an append, only Raft's own messages need protection.
 	appendPause      = 3 * time.Second
@@ -117,8 +117,8 @@ func (p *Pacer) Step(now time.Time, view *View, sample LoadSample) {
 		p.updateRate(realm, elapsed)
 	}
 	if hasLiveWork && p.report.RealmRate <= MinCatchUpRate {
-		updateAverage(&p.syncBaseline, float64(sample.SyncLatency), elapsed, baselineTime)
-		updateAverage(&p.commitBaseline, float64(sample.CommitLatency), elapsed, baselineTime)
+		updateBaseline(&p.syncBaseline, sample.SyncLatency, elapsed, baselineTime)
+		updateBaseline(&p.commitBaseline, sample.CommitLatency, elapsed, baselineTime)
 	}
 	if realm.CommitBaseline > 0 {
 		p.commitBaseline = float64(realm.CommitBaseline)
@@ -158,6 +158,14 @@ func (p *Pacer) exceedsBaselines(sample LoadSample, isLeader bool) bool {
 	}
 	return sample.SyncLatency > time.Duration(latencyFactor*p.syncBaseline)+slack ||
 		isLeader && sample.CommitLatency > time.Duration(latencyFactor*p.commitBaseline)+slack
+}
+
+// updateBaseline limits the effect of a spike, such as the one of many links opening at once.
+func updateBaseline(baseline *float64, latency, elapsed, timeConstant time.Duration) {
+	if *baseline > 0 {
+		latency = min(latency, 2*time.Duration(*baseline)+latencySlack)
+	}
+	updateAverage(baseline, float64(latency), elapsed, timeConstant)
 }
 
 // updateAverage adds a sample to an exponential moving average, which starts at its first sample.
