@@ -68,7 +68,8 @@ A bound per subscriber was not enough, twice.
   subscriptions together hold more than 64 MiB: 198 MB (one run each).
 - 1,000 gRPC subscribers at 750 events/s took a node to 0.9 and 4.9 GB of resident memory. gRPC's default buffer pool has no tier
   between 32 KiB and 1 MiB. With a tier per power of two it was 0.46 and 0.54 GB. Delivery p99 stayed at 0.6–1.3 s at load 100:
-  each subscriber reads and encodes its own copy of a page. Sharing encoded live pages has not been tried.
+  each subscriber reads and encodes its own copy of a page. [Memory of reads](read-memory.md) and
+  [read throughput](read-throughput.md) continue from here.
 
 ## Failure detection
 

@@ -1,0 +1,71 @@
+# Read throughput
+
+## Problem
+
+One consumer replayed 1.4 million events/s; the target is 2 million. With 1,000 subscribers at 750 events/s, the leader used six
+cores, and delivery p99 was 0.5–0.8 s on a loaded host. A site node has four cores.
+
+Figures are cells of `make bench-interfaces`: five nodes and their clients on one 32-vCPU machine, 293-byte sensor events.
+
+## Replay
+
+The leader spent 1.17 µs per event: 0.58 decoding blocks (parallel), 0.17 encoding and 0.24 writing the socket. The socket has one
+writer, so about 4 million events/s is the roofline of this protocol on one connection. In the client, one goroutine copied and decoded each page.
+
+Each row adds to the previous one. The loaded runs (load average 116–257) alternated the variants, twice.
+
+| Change | Million events/s, loaded | Idle machine, three runs |
+| --- | --- | --- |
+| Before | 0.93, 1.49 | 1.36–1.37 |
+| Pages of 8,192 instead of 1,000 events, no page prefetch in the server, buffers that are not cleared | 1.27, 1.19 | |
+| Pages encoded in parallel chunks; receiving and decoding as two stages in the client | 1.88, 2.16 | 2.17–2.25 |
+| `GOGC=400` in nodes and client (not adopted: it costs memory) | | 2.34–2.38 |
+
+Wrong guess: that longer pages would be enough, because their blocks decode on eight goroutines. They only made up for the
+prefetch, which was removed because a stalled subscriber held that page.
+
+The replay's own goroutine was then still the busiest stage: 1.8 CPU-seconds in 3 s, most of it its share of decoding, against
+1.0 for the socket writer and 1.2 for the client's decoder. Now the blocks of the page after the next are decoded into the cache in
+the background, which a stalled subscriber does not retain. By itself that gave 1.19 to 1.38 and 1.98 to 2.43 million events/s (loaded).
+
+Not built: sending sealed blocks to the Go client. It would pass the socket roofline and send a sixth of the bytes, but the storage
+format would become part of the client protocol.
+
+## Other interfaces
+
+Idle machine, three alternating runs, before the read-ahead:
+
+| Cell | Before | After |
+| --- | --- | --- |
+| Replay as server-sent events, thousand events/s | 536–553 | 771–911 |
+| Replay through the CLI | 444–504 | 699–815 |
+| Replay of incompressible 10 KiB events, with one copy fewer in the block decoder | 86–88 | 90–97 |
+
+Hand encoding took the KurrentDB replay from 11–12 to 4.7–6.1 µs of the leader's CPU per event (loaded).
+
+## Many subscribers
+
+Wrong guess: that encoding each subscriber's own copy was the cost. Encoding and conversion were 15% of the profile. The cost was per
+page: a read barrier, a merge setup, wake-ups and a socket write. A faster node sent shorter pages and used more CPU.
+
+Two changes address that. Live pages need a majority round trip only once a second. And a node starts at most 25,000 waiting reads per
+second, so further events are batched. Idle machine, 1,000 subscribers, three runs:
+
+| | Leader's µs per delivery, before; after | p99 in ms, before; after |
+| --- | --- | --- |
+| Go client | 7.85–7.92; 3.69–3.76 | 30–40; 45–46 |
+| Server-sent events | 9.46–9.51; 5.61–5.77 | 28–48; 48 |
+
+So the CPU halves, and an idle machine with cores to spare pays about 15 ms. On the loaded host p99 fell from 492–819 to 84–132 ms.
+There the rate limit by itself saved 15% of the CPU (2.99 to 2.54 and 3.64 to 3.09 µs) and did not change the latency measurably.
+A lone subscriber on a node that is over the limit is delayed like the others. Sharing encoded pages was not built, because
+encoding is the smaller cost.
+
+## Gaps that remain
+
+| Cell | Profile |
+| --- | --- |
+| Cold stream, about 330 µs for up to ten events | One event needs its block's columns decoded: 16% unpacking numbers, 12% zstd, 13% opening and reading the file. Smaller blocks would cost disk and uplink bytes |
+| Type filter that matches 1%, 14 µs per event | Every block has a match, so every block is decoded |
+| HTTP append, about 100 µs | 43% in net/http outside our handler, 22% in system calls overall, 3% decoding JSON |
+| Import, 92,000–98,000 events/s | The client needs 5.6 µs per line (loaded), because it checks the whole file first, and it has one batch in flight to keep the order |
