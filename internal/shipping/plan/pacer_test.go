@@ -70,7 +70,7 @@ func TestTransfersGetEqualRatesOnNodesWithUnequalLinksAndLatencies(t *testing.T)
 		for index := range pacers {
 			sample := LoadSample{Leader: "a", SyncLatency: time.Millisecond, CommitIndex: step, AppliedIndex: step, End: api.Position(step)}
 			if index == 0 {
-				sample.CommitLatency = time.Duration(float64(10*time.Millisecond) * max(1, 1.7*totalRate/capacity))
+				sample.CommitLatency = time.Duration(float64(10*time.Millisecond) * max(1, 1.5*totalRate/capacity))
 			} else if step >= 100 {
 				// A follower's first proposals are the watermarks of the catch-up.
 				pacedBytes[index] += uint64(pacers[index].Rate() * PacerInterval.Seconds())
