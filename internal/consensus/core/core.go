@@ -109,7 +109,10 @@ func New(config Config, stored *wire.Record, machineLost bool) *Core {
 func (c *Core) Advance(monotonic time.Duration, wall time.Time) {
 	c.now += min(monotonic-c.clock.monotonic, c.computeTickInterval()+c.config.HeartbeatInterval)
 	c.clock.monotonic, c.clock.wall = monotonic, wall
-	c.election.schedulingDelay = max(c.election.schedulingDelay, min(monotonic-c.timerDeadline, c.config.ElectionTimeout))
+	if monotonic > c.timerDeadline {
+		c.recordSchedulingDelay(monotonic - c.timerDeadline)
+		c.timerDeadline = monotonic
+	}
 }
 
 // Flush ends a step.

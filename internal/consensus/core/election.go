@@ -40,6 +40,14 @@ func (c *Core) canCampaign() bool {
 	return found && !member.Learner && !c.isDamaged() && c.now >= c.election.abstainUntil
 }
 
+// recordSchedulingDelay lets one late timer at most double the estimate, so that
+// a single pause of the process is not taken for an overloaded host.
+func (c *Core) recordSchedulingDelay(delay time.Duration) {
+	e := &c.election
+	limit := min(max(2*e.schedulingDelay, c.config.HeartbeatInterval/2), c.config.ElectionTimeout)
+	e.schedulingDelay = max(e.schedulingDelay, min(delay, limit))
+}
+
 // recordLeaderContact restarts the election timeout. Scheduling delays within half a heartbeat interval are normal.
 func (c *Core) recordLeaderContact() {
 	extension := c.computeTickInterval() - c.config.HeartbeatInterval + 4*max(0, c.election.schedulingDelay-c.config.HeartbeatInterval/2)
