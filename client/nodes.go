@@ -18,6 +18,8 @@ const (
 	surveyTimeout = 5 * time.Second
 	// minProbeTimeout is added to twice the measured round trip to decide that an answer is late.
 	minProbeTimeout = 100 * time.Millisecond
+	// failoverProbeTimeout replaces it in surveys while the node in use is silent, so that its successor is found sooner.
+	failoverProbeTimeout = 20 * time.Millisecond
 )
 
 // nodeSet holds the connections to a realm's nodes. Only the router's goroutine uses it.
@@ -90,8 +92,8 @@ func (s *nodeSet) confirmLeader(ctx context.Context, node *node) bool {
 }
 
 // survey probes every node concurrently and returns the best one. It ends when a
-// majority has answered and the best is the leader, or soon after the first answer.
-func (s *nodeSet) survey(ctx context.Context) (answer, error) {
+// majority has answered and the best is the leader, or about probeTimeout after the first answer.
+func (s *nodeSet) survey(ctx context.Context, probeTimeout time.Duration) (answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	s.conflict = nil
@@ -116,7 +118,7 @@ func (s *nodeSet) survey(ctx context.Context) (answer, error) {
 		}
 		if usable = append(usable, next); len(usable) == 1 {
 			s.roundTrip = time.Since(startedAt)
-			defer time.AfterFunc(minProbeTimeout+2*s.roundTrip, cancel).Stop()
+			defer time.AfterFunc(probeTimeout+2*s.roundTrip, cancel).Stop()
 		}
 		if best := slices.MaxFunc(usable, compareAnswers); best.isLeader() && len(usable) > len(best.status.Members)/2 {
 			cancel()

@@ -19,6 +19,8 @@ const (
 	minSurveyInterval = 20 * time.Millisecond
 	// drainTimeout is how long calls may finish on a responsive node that was replaced.
 	drainTimeout = time.Second
+	// electionSilence is the silence of a leader after which its realm soon elects another.
+	electionSilence = 600 * time.Millisecond
 	// fallbackSilence is the silence after which any node that answers is preferred.
 	fallbackSilence = 3 * time.Second
 	// maxSilence is the silence after which calls fail although no other node answers.
@@ -150,11 +152,21 @@ func (r *router) awaitProbeTime(current *session) {
 	}
 }
 
+// selectProbeTimeout is short during the part of a silence of current in which an election is expected.
+func selectProbeTimeout(current *session) time.Duration {
+	if current.isLive() {
+		if silence := current.node.measureSilence(); electionSilence < silence && silence < fallbackSilence {
+			return failoverProbeTimeout
+		}
+	}
+	return minProbeTimeout
+}
+
 // selectNode surveys the nodes and replaces current, which may be nil, if
 // another node is better. It reports whether the node now in use is the leader.
 func (r *router) selectNode(current *session) bool {
 	startedAt := time.Now()
-	best, err := r.nodes.survey(r.ctx)
+	best, err := r.nodes.survey(r.ctx, selectProbeTimeout(current))
 	r.mutex.Lock()
 	r.surveyError = err
 	r.mutex.Unlock()
