@@ -47,6 +47,7 @@ func (c *Client) Append(ctx context.Context, appends ...api.StreamAppend) ([]api
 		return nil, api.AsError(err, api.CodeInvalidArgument)
 	}
 	retry := retrier{client: c, kind: idempotentWrite}
+	defer retry.releaseOverloadSlot()
 	for {
 		var results []api.AppendResult
 		session, err := c.router.acquireSession(ctx)
@@ -63,7 +64,7 @@ func (c *Client) Append(ctx context.Context, appends ...api.StreamAppend) ([]api
 		if excludesEarlierAttempts(api.AsError(err, api.CodeInternal), appends) {
 			return nil, err
 		}
-		if !retry.awaitRetry(ctx, session, err) {
+		if !retry.acquireOverloadSlot(ctx, err) || !retry.awaitRetry(ctx, session, err) {
 			return nil, retry.finish(ctx, err)
 		}
 	}

@@ -29,6 +29,10 @@ const (
 // A nested message takes at least 2 bytes, so a batch is within the node's limit.
 const _ = uint(wire.MaxNestedMessages - maxBatchBytes/2)
 
+// errQueueFull is formatted once, because refusals must be cheap under overload.
+var errQueueFull = api.Errorf(api.CodeOverloaded, "the client has reached its limit of %d appends or %d MiB that wait to be sent; retry later",
+	maxQueuedBytes/minChargedBytes, maxQueuedBytes>>20)
+
 // closedQueue is the head of the queue of a stream that has ended.
 var closedQueue = new(appendCall)
 
@@ -115,8 +119,7 @@ func (s *appendStream) enqueue(call *appendCall) error {
 			queuedBytes = newest.queuedBytes.Load()
 		}
 		if queuedBytes > maxQueuedBytes {
-			return api.Errorf(api.CodeOverloaded, "the limit of %d appends or %d MiB already waits to be sent to %s",
-				maxQueuedBytes/minChargedBytes, maxQueuedBytes>>20, s.session.node.address)
+			return new(*errQueueFull)
 		}
 		call.older = newest
 		call.queuedBytes.Store(queuedBytes + int64(max(len(call.request), minChargedBytes)))

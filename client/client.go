@@ -14,6 +14,8 @@ import (
 	"crypto/tls"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/internal/wire"
@@ -41,8 +43,9 @@ type Config struct {
 
 // Client is a connection to a realm. It is safe for concurrent use.
 type Client struct {
-	router       *router
-	retryTimeout time.Duration
+	router        *router
+	retryTimeout  time.Duration
+	overloadSlots *semaphore.Weighted
 }
 
 var (
@@ -58,7 +61,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{router: startRouter(nodes), retryTimeout: cmp.Or(config.RetryTimeout, DefaultRetryTimeout)}, nil
+	return &Client{router: startRouter(nodes), overloadSlots: semaphore.NewWeighted(maxOverloadRetries), retryTimeout: cmp.Or(config.RetryTimeout, DefaultRetryTimeout)}, nil
 }
 
 // Close ends the calls in progress and closes the connections.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,10 @@ const (
 	minRetryDelay = 5 * time.Millisecond
 	maxRetryDelay = 250 * time.Millisecond
 )
+
+// maxOverloadRetries bounds the appends of a client that retry after a refusal
+// for overload. The others are queued, at no cost to the client or the node.
+const maxOverloadRetries = 1024
 
 // diskFullRetryTimeout allows a leader with a full disk to transfer its leadership.
 const diskFullRetryTimeout = time.Second
@@ -42,6 +47,27 @@ type retrier struct {
 	delay    time.Duration
 	// mayCommit is set once an attempt has had an unknown outcome.
 	mayCommit bool
+	// holdsOverloadSlot is set while the call counts toward maxOverloadRetries.
+	holdsOverloadSlot bool
+}
+
+// acquireOverloadSlot reports whether the call may go on after err. After its first
+// refusal for overload, it waits for a slot for the rest of the retry timeout.
+func (r *retrier) acquireOverloadSlot(ctx context.Context, err error) bool {
+	if r.holdsOverloadSlot || api.CodeOf(err) != api.CodeOverloaded || r.client.retryTimeout <= 0 {
+		return true
+	}
+	r.failedAt = cmp.Or(r.failedAt, time.Now())
+	ctx, cancel := context.WithDeadline(ctx, r.failedAt.Add(r.client.retryTimeout))
+	defer cancel()
+	r.holdsOverloadSlot = r.client.overloadSlots.Acquire(ctx, 1) == nil
+	return r.holdsOverloadSlot
+}
+
+func (r *retrier) releaseOverloadSlot() {
+	if r.holdsOverloadSlot {
+		r.client.overloadSlots.Release(1)
+	}
 }
 
 // awaitRetry records that an attempt on failed, which may be nil, returned err.
