@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/codec"
@@ -62,7 +63,7 @@ func (m *Machine) decodeOwnManifest(encoded []byte) (Manifest, error) {
 	return manifest, err
 }
 
-// Restore implements consensus.StateMachine. It changes no file.
+// Restore implements consensus.StateMachine. It adds and removes no event.
 func (m *Machine) Restore(encoded []byte) error {
 	manifest, err := m.decodeOwnManifest(encoded)
 	if err != nil {
@@ -72,6 +73,13 @@ func (m *Machine) Restore(encoded []byte) error {
 		return err
 	}
 	if len(encoded) > 0 {
+		// The logs may reach the checkpoint only in the page cache, if the previous process ended during
+		// Install. A full disk fails only the tail file's record of blocks that are durable by then.
+		for _, log := range []WritableLog{m.own, m.merge} {
+			if _, err := log.Sync(); err != nil && !errors.Is(err, syscall.ENOSPC) {
+				return err
+			}
+		}
 		m.endStaging()
 	}
 	m.replaceState(manifest.state)
