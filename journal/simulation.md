@@ -84,6 +84,35 @@ Not changed: a sector that returns EIO on every read, in the WAL or in the tail 
 keeps the node from starting until its directory is emptied. Taking EIO for damage would let a transient error discard
 an intact WAL.
 
+## Faults found by 100,000 seeds
+
+About one seed in 2,000 failed at commit 9b64811. No seed of the table lost an acknowledged event. All but the first
+cause need a minority that keeps running with its faults, so stopping the minority hides them.
+
+| Cause | Seeds | Fix |
+| --- | --- | --- |
+| A node fetched its own log up to its checkpoint, and the fsync failed. The next boot found the log in the page cache, confirmed, and never synced it. A power loss then damaged a node that counted as intact. | 1350420 | `Restore` syncs both logs. |
+| The leader committed with a bridge node and did not reach a restarted voter. That voter stayed unconfirmed, so it reported no mirror, and it had the last copy of one. | 1317139, 1326487, 1343703, 1356790, 1357582, 1365266, 1375264, 1375480, 1406334 | Leadership moves to a follower that reaches the voter. |
+| In the same topology, the voter could not record that it had space again. With the full leader, no majority seemed to have any. | 1330595, 1347606, 1371035 | The same. |
+| The leader's apply was blocked, and the link from its only follower dropped large messages, forwarded appends included. | 1327206 | The same; also, a task of more than 10 s counts as a stall. |
+| A leader with a full WAL counted itself as receiving, and could not transfer to an unconfirmed follower. | 1331878 | The delivery check judges the leader's disk like a follower's. |
+| A follower with a full disk counted as receiving, which hid that the leader's links to two healthy ones dropped large messages. | 1317937, 1346934 | Such a healthy follower is a reason to step down. |
+| The followers had the needed entry, the leader lacked their acknowledgements, and each retransmission was too large. | 1397407 | The check uses `Match` instead of the reported last index. |
+| The node with the longest log reached a majority only with a damaged node. It could not win, but was present, so its rejection blocked the unconfirmed majority. | 1351159, 1395578, 1406937 | A node is impaired unless it reaches a majority that can vote. |
+| A full disk extended every campaign to 15 s, which is as long as a leader with a wrong MTU abstains. That leader won every time. | 1371524 | A campaign does not wait for a disk that cannot finish within it. |
+
+A fix changes the random sequence, so a seed that passes with it proves little: the added fsync alone made 14 of the 22
+pass. Each fix was therefore also enabled in the middle of the unchanged run, 20 s into the second phase (the fsync, for
+one boot). All 22 seeds fail without that and pass with it.
+
+Options not chosen:
+
+- Let an unconfirmed node serve its mirrors. It does not know the current fences, and it would still refuse its clients.
+- Transfer only to a follower that reaches strictly more voters. In a tie the cut-off voter would stay unconfirmed, so
+  ties transfer too, with exponential backoff.
+- Count withheld votes again on each tick. With it seed 1371524 passed, but a voter that registers during a campaign
+  has spent its vote, and the next campaign was still 15 s away.
+
 ## Reading against etcd/raft v3.7.0
 
 No mismatch. What was compared:

@@ -63,6 +63,8 @@ type prefixMachine struct {
 	// fetchedLength is how far Install has come.
 	fetchedLength int
 	installing    bool
+	// isBlocked makes Apply wait.
+	isBlocked bool
 }
 
 func decodeManifest(manifest []byte) int {
@@ -81,6 +83,9 @@ func (m *prefixMachine) Restore(manifest []byte) error {
 }
 
 func (m *prefixMachine) Apply(entries []consensus.Entry) error {
+	if m.isBlocked {
+		return simulation.ErrWouldBlock
+	}
 	if m.installing {
 		m.test.Failf("node %s applied entries after an incomplete install", m.node.Name)
 	}

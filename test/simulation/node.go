@@ -185,6 +185,16 @@ func (n *Node) ArmIOError(operation vfs.Operation, skipCount int) {
 	})
 }
 
+// RefuseWrites makes every write return ENOSPC, also one into a preallocated WAL file.
+func (n *Node) RefuseWrites() {
+	n.FS.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
 // Pause stops the process, if any. Its monotonic clock continues.
 func (n *Node) Pause() {
 	if n.process != nil {

@@ -40,7 +40,8 @@ type Task struct {
 
 // applier schedules the state machine's work, one task at a time.
 type applier struct {
-	running TaskKind
+	running   TaskKind
+	startedAt time.Duration
 	// takenIndex is what appliedIndex becomes when the running TaskApply ends.
 	appliedIndex, takenIndex uint64
 	// confirmsNonce is the proposer of the last own batch given to the state machine.
@@ -104,8 +105,13 @@ func (c *Core) TakeTask() Task {
 	case TaskInstall:
 		a.runningInstall, task.Manifest = a.install, a.install.Manifest
 	}
-	a.running = task.Kind
+	a.running, a.startedAt = task.Kind, c.now
 	return task
+}
+
+// isTaskStalled reports whether the running task has outlasted the requests that wait for it, as during the repair of a block.
+func (c *Core) isTaskStalled() bool {
+	return c.applier.running != TaskNone && c.now-c.applier.startedAt > requestTimeout
 }
 
 // FinishTask tells the Core that the task from TakeTask has succeeded.

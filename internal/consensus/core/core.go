@@ -166,6 +166,7 @@ func (c *Core) tick() {
 	if c.isLeader() {
 		c.tickLeader()
 	}
+	c.resetPartitionBackoff()
 	c.retryRequests()
 	c.drainRaft()
 	c.expireProposals()

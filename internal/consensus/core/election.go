@@ -25,6 +25,8 @@ type election struct {
 	failureCount int
 	// abstainUntil is the time before which this node does not campaign.
 	abstainUntil time.Duration
+	// partitionTransferCount is the count of transfers by checkPartialPartition since this node last reached all voters.
+	partitionTransferCount int
 	// votes are the grants and abstentions of the current campaign phase.
 	votes []vote
 }
@@ -106,7 +108,7 @@ func (c *Core) scheduleCampaign(suspect uint64) {
 func (c *Core) postponeCampaign() {
 	latencies := []time.Duration{c.estimateSyncLatency()}
 	for _, name := range c.log.membership.Voters() {
-		if voter := c.findPeer(name); voter != nil && c.isReachable(name) {
+		if voter := c.findPeer(name); voter != nil && c.isReachable(name) && c.canPersistVote(voter) {
 			latencies = append(latencies, voter.answer.SyncLatency)
 		}
 	}
@@ -115,6 +117,11 @@ func (c *Core) postponeCampaign() {
 	latency := latencies[min(len(c.log.membership.Members)/2+max(0, c.election.failureCount-1), len(latencies)-1)]
 	delay := c.config.ElectionTimeout/2 + 3*min(latency, c.config.GracePeriod)
 	c.election.deadline = c.now + delay + c.drawDuration(c.config.ElectionTimeout/2)
+}
+
+// canPersistVote reports whether the disk of a reachable voter can finish a write within the longest campaign.
+func (c *Core) canPersistVote(voter *peer) bool {
+	return !voter.flags.Has(wire.FlagDiskFull) && voter.answer.SyncLatency < 3*c.config.GracePeriod
 }
 
 func (c *Core) restartElectionTimer(previous raft.StateType) {

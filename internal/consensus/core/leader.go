@@ -1,13 +1,10 @@
 package core
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
-
-	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
 const (
@@ -16,12 +13,6 @@ const (
 	slowSyncLatency  = 100 * time.Millisecond
 	stallTimeout     = 2 * time.Second
 	fasterPeerFactor = 4
-	// deliveryTimeout is how long a leader tries to deliver an entry to a majority.
-	deliveryTimeout = 3 * time.Second
-	// minDeliveryBytesPerSecond extends deliveryTimeout for a large entry.
-	minDeliveryBytesPerSecond = 512 << 10
-	// abstentionPeriod is how long a leader that could not deliver leaves elections to others.
-	abstentionPeriod = 15 * time.Second
 )
 
 // leadership is the state of a leader. It is cleared at every change of role.
@@ -32,6 +23,8 @@ type leadership struct {
 	transferring   bool
 	// lastCommit is the last time at which the commit index advanced or had nothing to wait for.
 	lastCommit time.Duration
+	// lastConnected is the last time at which no follower reached a voter that this node did not.
+	lastConnected time.Duration
 	// stallDuration is the time spent in slow writes or backlogged since the last fast write.
 	stallDuration time.Duration
 	// changeIndex is the index of the last membership change proposed in this term.
@@ -52,6 +45,7 @@ func (c *Core) tickLeader() {
 	}
 	c.leadership.transferring = c.leadership.transferring && c.raft.BasicStatus().LeadTransferee != raft.None
 	c.checkLeaderDisk()
+	c.checkPartialPartition()
 	c.checkDelivery()
 }
 
@@ -64,7 +58,7 @@ func (c *Core) visitFollowers(visit func(*peer, tracker.Progress)) {
 }
 
 func (c *Core) checkLeaderDisk() {
-	l, backlogged := &c.leadership, c.isBacklogged() || c.applier.install != nil
+	l, backlogged := &c.leadership, c.isBacklogged() || c.applier.install != nil || c.isTaskStalled()
 	latency := max(c.writer.latency.lastSample, c.measureWriteAge())
 	switch {
 	case latency < slowSyncLatency && !backlogged:
@@ -105,55 +99,4 @@ func (c *Core) startTransfer(reason string, isEligible func(*peer, tracker.Progr
 		c.raft.TransferLeader(target.id)
 	}
 	return target != nil
-}
-
-// checkDelivery ends the term of a leader whose heartbeats reach a majority but
-// whose entries do not. Followers report what they have received, so slow disks
-// count only if another leader could use voters that this one cannot reach.
-func (c *Core) checkDelivery() {
-	commit := c.log.hardState.Commit
-	if commit == c.log.lastIndex() {
-		c.leadership.lastCommit = c.now
-		return
-	}
-	// Only an entry of this term can advance the commit index.
-	needed := commit + 1
-	for c.log.termAt(needed) != c.term() {
-		needed++
-	}
-	transferTime := time.Duration(c.log.countBytes(commit, needed)/minDeliveryBytesPerSecond) * time.Second
-	if c.now-c.leadership.lastCommit < deliveryTimeout+transferTime {
-		return
-	}
-	hasAlternative := c.isPartiallyPartitioned()
-	isReceiving := func(name string) bool {
-		follower := c.findPeer(name)
-		if follower == nil || !c.isReachable(name) {
-			return name == c.config.Node
-		}
-		answer := follower.answer
-		if answer.InstallIndex != 0 || follower.flags.Has(wire.FlagBacklogged) || answer.SyncLatency > probeInterval/2 {
-			return !hasAlternative
-		}
-		return answer.LastTerm == c.term() && answer.LastIndex >= needed || c.now-follower.lastLogChange < deliveryTimeout
-	}
-	if c.log.membership.HasMajority(c.isReachable) && !c.log.membership.HasMajority(isReceiving) {
-		c.config.Logger.Warn("stepping down: a majority answers heartbeats but does not take entries; check the network and its MTU", "index", needed)
-		c.election.abstainUntil = c.now + abstentionPeriod
-		c.startRaft()
-	}
-}
-
-// isPartiallyPartitioned reports whether a peer reaches a voter that this node has not reached for a while.
-func (c *Core) isPartiallyPartitioned() bool {
-	for _, name := range c.listUnreachableVoters() {
-		isBridge := func(other *peer) bool {
-			return c.isReachable(other.name) && other.answerHeader.RealmID == c.state.RealmID && !slices.Contains(other.answer.Unreachable, name)
-		}
-		// The delay gives the peers time to notice a voter that is simply down.
-		if c.now-c.findPeer(name).lastAnswer > 2*contactTimeout && slices.ContainsFunc(c.peers, isBridge) {
-			return true
-		}
-	}
-	return false
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -45,7 +46,7 @@ type recovery struct {
 	isMember bool
 	// answersSince is the monotonic time before which probes no longer count.
 	answersSince time.Duration
-	// lastMinority is the last time at which no majority of the voters was reachable.
+	// lastMinority is the last time at which canObtainVote held for no majority of the voters.
 	lastMinority time.Duration
 	impaired     bool
 }
@@ -145,12 +146,23 @@ func (c *Core) fenceTerm() {
 // behind a partial partition would block every election that needs all present voters.
 func (c *Core) updateImpairment() {
 	r := &c.recovery
-	inMinority := !c.state.Membership.HasMajority(c.isReachable)
+	inMinority := !c.state.Membership.HasMajority(c.canObtainVote)
 	if inMinority {
 		r.lastMinority = c.now
 	}
 	r.impaired = inMinority || c.now < c.election.abstainUntil || c.measureWriteAge() > c.config.GracePeriod ||
 		c.raft == nil && c.now-r.lastMinority > 3*c.config.GracePeriod
+}
+
+// canObtainVote reports whether the node called name is reachable and able to vote. A peer that reaches
+// no majority may be unregistered. Its wire.FlagImpaired is ignored: two nodes would keep each other impaired.
+func (c *Core) canObtainVote(name string) bool {
+	voter := c.findPeer(name)
+	if voter == nil {
+		return name == c.config.Node && !c.isDamaged()
+	}
+	return c.isReachable(name) && !voter.flags.Has(wire.FlagDamaged|wire.FlagDiskFull) &&
+		c.state.Membership.HasMajority(func(other string) bool { return !slices.Contains(voter.answer.Unreachable, other) })
 }
 
 // joinRealm lets a node without a realm adopt the one that a majority of its

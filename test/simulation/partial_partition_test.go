@@ -1,0 +1,138 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/test/simulation"
+)
+
+// cutLinks blocks both directions between node and each of others.
+func (r *realmTest) cutLinks(node *simulation.Node, others ...*simulation.Node) {
+	r.realm.Partition([]*simulation.Node{node}, others)
+}
+
+func (r *realmTest) dropLargeMessages(from *simulation.Node, receivers ...*simulation.Node) {
+	for _, to := range receivers {
+		r.realm.Network.LimitSize(from.Name, to.Name, simulation.SmallMessageBytes)
+	}
+}
+
+// retryLargeProposal requires node to acknowledge a large proposal within recoveryTimeout.
+func (r *realmTest) retryLargeProposal(node *simulation.Node) {
+	for deadline := r.Now() + recoveryTimeout; r.awaitOutcome(node, simulation.SmallMessageBytes) != nil; r.RunFor(time.Second) {
+		require.Less(r.t, r.Now(), deadline, "node %s acknowledges no proposal", node.Name)
+	}
+}
+
+func TestLeadershipMovesToTheFollowerThatReachesAllVoters(t *testing.T) {
+	r, a, b, c, d, e := foundFiveNodes(t)
+	term := a.Status().Term
+	r.cutLinks(a, d, e)
+	r.cutLinks(b, e)
+	r.RunFor(10 * time.Minute)
+	r.waitUntilServing(r.realm.Nodes...)
+	require.Equal(t, c.Name, e.Status().Leader)
+	require.Equal(t, term+1, e.Status().Term)
+}
+
+func TestTransfersBackOffIfNoNodeReachesAllVoters(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	nodes := r.foundRealm(4)
+	term := nodes[0].Status().Term
+	r.cutLinks(nodes[0], nodes[1])
+	r.cutLinks(nodes[2], nodes[3])
+	nodes[1].Kill()
+	nodes[1].Start()
+	r.waitUntilServing(nodes[1])
+	r.RunFor(20 * time.Minute)
+	require.Less(t, r.realm.FindLeader().Status().Term, term+25)
+}
+
+func TestLeaderWithAFullDiskYieldsToUnconfirmedFollowers(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	nodes := r.foundRealm(3)
+	r.cutLinks(nodes[0], nodes[2])
+	r.commit(nodes[0])
+	nodes[1].Kill()
+	nodes[1].Start()
+	r.waitUntil(recoveryTimeout, "the boot is registered", func() bool { return nodes[1].Status().BootEpoch != 0 })
+	nodes[0].RefuseWrites()
+	r.waitUntilServing(nodes[1:]...)
+}
+
+func TestStalledFollowerDoesNotHideALeaderThatDropsLargeMessages(t *testing.T) {
+	r, a, b, c, d, e := foundFiveNodes(t)
+	b.SyncLatency = time.Hour
+	r.dropLargeMessages(a, d, e)
+	r.retryLargeProposal(c)
+}
+
+func TestLostAcknowledgementDoesNotHideALeaderThatDropsLargeMessages(t *testing.T) {
+	const fullBatchBytes = 256 << 10
+	r, a, b, c, d, e := foundFiveNodes(t)
+	r.dropLargeMessages(a, b, c, d, e)
+	r.realm.Intercept = func(_, _ *simulation.Node, message wire.Message, _ func()) bool {
+		return message.Raft.GetType() == raftpb.MsgAppResp
+	}
+	r.propose(a, 0)
+	r.propose(a, fullBatchBytes)
+	r.RunFor(200 * time.Millisecond)
+	r.realm.Intercept = nil
+	r.retryLargeProposal(c)
+}
+
+func TestLeaderThatCannotApplyTransfersLeadership(t *testing.T) {
+	r, a, b, _, _, _ := foundFiveNodes(t)
+	findMachine(a).isBlocked = true
+	r.dropLargeMessages(b, a)
+	r.commit(b)
+	r.retryLargeProposal(b)
+}
+
+func TestLongestLogThatCannotWinDoesNotBlockAnElection(t *testing.T) {
+	for name, disableVoter := range map[string]func(r *realmTest, voter, bridge *simulation.Node){
+		"empty disk": func(_ *realmTest, voter, _ *simulation.Node) { restartOnDisk(voter, vfs.NewMemory()) },
+		"full disk":  func(_ *realmTest, voter, _ *simulation.Node) { voter.RefuseWrites() },
+		"unregistered boot": func(r *realmTest, voter, bridge *simulation.Node) {
+			r.cutLinks(voter, bridge)
+			voter.Kill()
+			voter.Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, a, b, c, d, e := foundFiveNodes(t)
+			r.isolateGroup(d, e)
+			r.commit(a)
+			r.cutLinks(a, b, c)
+			c.Kill()
+			require.Error(t, r.awaitOutcome(a, 0))
+
+			// A has the longest log and needs the vote of B. C has the next longest and is unconfirmed.
+			r.realm.Network.Heal()
+			r.cutLinks(a, d, e)
+			r.cutLinks(b, d, e)
+			disableVoter(r, b, c)
+			c.Start()
+			r.waitUntilServing(c, d, e)
+		})
+	}
+}
+
+func TestCampaignDoesNotWaitForAFullDisk(t *testing.T) {
+	r, a, b, c, d, e := foundFiveNodes(t)
+	// B grants PreVotes but no vote, so the first campaigns fail.
+	b.RefuseWrites()
+	r.cutLinks(a, e)
+	r.commit(a)
+	e.Kill()
+	e.Start()
+	r.RunFor(gracePeriod + 3*time.Second)
+	a.Kill()
+	r.realm.WaitUntilServing(2*gracePeriod, []*simulation.Node{c, d, e})
+}

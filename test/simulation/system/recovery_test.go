@@ -1,0 +1,99 @@
+package system
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/internal/consensus/core"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/test/simulation"
+)
+
+// moveLeadership requires that target is the leader or its only running follower.
+func (r *realm) moveLeadership(target *simulation.Node) {
+	r.waitUntil("node "+target.Name+" is the leader", func() bool {
+		leader := r.FindLeader()
+		if leader != nil && leader != target {
+			leader.Step(func(c *core.Core) { c.TransferLeadership() })
+		}
+		return leader == target
+	})
+}
+
+func TestLastCopyOfAMirrorSpreadsFromANodeThatTheLeaderDoesNotReach(t *testing.T) {
+	f, site := foundSite(t, *simulation.FirstSeed, 3)
+	leader, bridge, holder := site.Nodes[0], site.Nodes[1], site.Nodes[2]
+	bridge.CutPower()
+	site.appendBlocks(1)
+	f.uplinks[0].cut()
+
+	// The holder helps the emptied leader to recover its Raft log, but cannot read its mirror.
+	holder.FS.SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationRead && strings.Contains(path, "/mirrors/") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	site.faults.LoseData(leader, func(node *simulation.Node) error {
+		node.FS = vfs.NewMemory()
+		return nil
+	})
+	leader.Repair()
+	bridge.Start()
+	site.WaitUntilServing(recoveryTimeout, site.Nodes)
+	holder.CutPower()
+	site.moveLeadership(leader)
+	f.RunFor(2 * plan.ReportTimeout)
+	require.Less(t, site.servers[bridge].ReadablePosition("hq"), site.watermarks["hq"])
+
+	site.Partition([]*simulation.Node{leader}, []*simulation.Node{holder})
+	holder.Repair()
+	site.requireReplay(recoveryTimeout, f.mapEnds(site.findVisibleEnd), bridge)
+}
+
+func TestFreedSpaceCountsOnANodeThatAFullLeaderDoesNotReach(t *testing.T) {
+	_, site := foundSite(t, *simulation.FirstSeed, 3)
+	leader := site.FindLeader()
+	follower := simulation.ExcludeNodes(site.Nodes, leader)[0]
+	for index, node := range []*simulation.Node{follower, leader} {
+		node.FS.SetCapacity(node.FS.UsedBytes() + reserveBytes/2)
+		site.waitUntil("the full disk is recorded", func() bool { return len(site.servers[leader].View().FullNodes()) > index })
+	}
+	follower.Kill()
+	site.moveLeadership(leader)
+	site.Partition([]*simulation.Node{leader}, []*simulation.Node{follower})
+	follower.Repair()
+	site.requireAppend(0)
+}
+
+func TestLogFetchedBeforeAFailedSyncIsDurableAfterTheNextBoot(t *testing.T) {
+	const tailPath = storeDirectory + "/own/tail"
+	_, site := foundSite(t, *simulation.FirstSeed, 3)
+	for range 3 * site.Config.CheckpointEntries {
+		site.requireAppend(0)
+	}
+	victim := simulation.ExcludeNodes(site.Nodes, site.FindLeader())[0]
+	victim.Kill()
+	require.NoError(t, victim.FS.Remove(tailPath))
+	// A further checkpoint would sync the log.
+	victim.DataLost, victim.Config.CheckpointEntries = true, 1000
+	victim.Start()
+	victim.FS.SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationSync && path == tailPath {
+			return syscall.EIO
+		}
+		return nil
+	})
+	site.waitUntil("the failed fsync ends the process", func() bool { return !victim.IsRunning() })
+	victim.Repair()
+	site.WaitUntilServing(recoveryTimeout, site.Nodes)
+
+	victim.Kill()
+	victim.FS = victim.FS.Crash(nil)
+	victim.Start()
+	require.False(t, victim.Status().Damaged)
+}
