@@ -36,3 +36,13 @@ cores. No run had a failed append or a spurious election.
 | Pause | 0.90–1.12 s, including the client's own detection |
 
 A shorter timeout would improve only the last row, and would risk elections during catch-up.
+
+## Pauses, again
+
+With one second between rounds, the outages after a pause were 1.02, 1.03, and then 1.73–1.98 s (load average 55). A resumed
+leader took its own pause for a scheduling delay, and extended its timeout by seconds. With two such voters no majority
+was ready. One late timer now at most doubles the estimate. That should account for the long rounds; it was measured only
+together with the next change.
+
+Each survey of the client waited 100 ms for the paused node. From 0.6 to 3 s of silence it now waits 20 ms. With both, the
+outage was 0.83–0.96 s in nine rounds on an idle machine, and 0.91–0.97 s in six at a load average of 50.

@@ -79,4 +79,4 @@ is the likely cause, but that run has not been repeated.
 
 The CPU goals are missed on this loaded machine: 1.3 µs against 1, and 1.65 against 1.5. The largest items in the
 profile of the second row are the filter misses (0.32 µs), system calls (0.20 µs) and the head cache's miss (0.17 µs).
-Not tried: prefetching for a whole Raft entry before evaluating it, and sizing a memtable's tables from its predecessor.
+Later work on prefetching and on the growth of memtables is in `append-throughput.md`.

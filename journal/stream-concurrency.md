@@ -19,9 +19,20 @@ The Raft entry has the request, not its outcome. Each node evaluates it against 
 - A refusal is ordered in the log, so a paused former leader cannot give a false version conflict.
 - There is no speculative state on the leader to unwind after a failover.
 
-The cost is that five nodes do the lookups, and that refused appends occupy the WAL. Evaluating on the leader has **not
-been built**. The profile below bounds its gain: a follower would skip about 0.9 of 3.4 µs, and the leader, which limits
-throughput, nothing.
+The cost is that five nodes do the lookups, and that refused appends occupy the WAL. The other side is
+`experiments/leader-evaluation`. The leader decides against its applied log plus a map of accepted appends, and the entry
+carries the versions. A replica trusts them if nothing else entered the log in between, and otherwise evaluates again.
+Refusals still go through the log.
+
+| Idle machine, 2,048 in flight, three alternating runs | Appends/s | p99, ms | CPU-s per million |
+| --- | --- | --- | --- |
+| At apply time | 175,000, 234,000, 250,000 | 21–29 | 42.1, 29.3, 26.8 |
+| On the leader | 117,000, 125,000, 136,000 | 28–37 | 46.5, 43.4, 42.5 |
+
+The guess was a gain of 0.9 µs on each follower at an unchanged rate. But batching had already cut the lookups at apply
+time to about 0.4 µs. The leader decides appends one by one as they arrive, maintains two more maps, and competes with the
+apply goroutine for the index's mutex; these causes were not profiled apart. A tuned version could save at most
+4 × 0.4 of 28 µs, and would still need evaluation at apply time as its fallback.
 
 One call of `Apply` has three phases: evaluate all entries against the log plus two maps of the batch's own events;
 write each log once; publish an immutable view and answer. Evaluation changes nothing, so a damaged block or a full disk
@@ -51,8 +62,8 @@ runs with the profiler on, that took 3.99, 4.25, 4.01 µs to 3.25, 3.68, 3.41 µ
 | Stream head lookup | 0.2 |
 | State machine: decoding, maps, results | 0.6 |
 
-That is 290,000 appends per second on the loaded machine, short of the goal. The apply goroutine is serial, and the
-next step is to encode sealed blocks on another goroutine.
+That is 290,000 appends per second on the loaded machine, short of the goal. The apply goroutine is serial, and
+`append-throughput.md` continues from here.
 
 ## Restart without truncation
 
