@@ -54,8 +54,23 @@ func (c *Core) learnMembership(membership wire.Membership) {
 		c.persistState()
 	}
 	c.updatePeers()
+	c.finishMembershipChanges()
+}
+
+// finishMembershipChanges ends a removal only once a majority of the remaining
+// voters knows that it is committed. The operator stops the removed node next,
+// and voters that do not know would still count it toward their majority.
+// A node that removes itself gets no further probes, so it cannot wait.
+func (c *Core) finishMembershipChanges() {
+	current := c.state.Membership
+	_, isMember := current.Find(c.config.Node)
+	knowsCurrent := func(name string) bool {
+		voter := c.findPeer(name)
+		return name == c.config.Node || voter != nil && voter.membershipIndex >= current.Index
+	}
 	c.finishRequests(func(pending *request) (bool, *api.Error) {
-		return isChangeDone(c.state.Membership, pending.Request), nil
+		mustWait := pending.Operation == wire.OperationRemove && isMember && !current.HasMajority(knowsCurrent)
+		return isChangeDone(current, pending.Request) && !mustWait, nil
 	})
 }
 

@@ -50,6 +50,8 @@ func (c *Core) receiveProbe(sender *peer, header wire.Header, probe *wire.Probe)
 		c.resolveAddress(sender)
 	}
 	c.answerProbe(sender, probe)
+	sender.membershipIndex = probe.MembershipIndex
+	c.finishMembershipChanges()
 	// The answer precedes this probe, so the exchange ends after one round.
 	answerIsOutdated := sender.answer == nil || sender.answer.Nonce != probe.Nonce ||
 		sender.answerHeader.RealmID != header.RealmID || c.hasClockStepped(sender, probe.WallMicros)

@@ -58,7 +58,7 @@ func (c *Core) retryRequests() {
 	})
 	// Serving a request on this node can finish any of them.
 	for _, pending := range slices.Clone(c.requests) {
-		if slices.Contains(c.requests, pending) {
+		if slices.Contains(c.requests, pending) && !isChangeDone(c.state.Membership, pending.Request) {
 			c.sendRequest(pending)
 		}
 	}
