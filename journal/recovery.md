@@ -62,3 +62,11 @@ overwrites committed entries. `docs/recovery.md` describes the protocol.
 Independent random faults caught neither "vote while known damaged" nor "plain majority" in 100 seeds. They show only
 since two compound faults were added, which commit on a bare majority and then destroy those copies. For the fence and
 the epochs, the scripted tests are the evidence, not the seed count.
+
+## A removal that only the leader knew
+
+`TestLeaderIsReplacedThroughALearner` failed in 5 of 960 runs on a loaded host. A removal was acknowledged at its commit.
+If the removed node and the leader both stopped before the others learned the commit index, two survivors still counted
+four voters and could not elect. A removal now ends once the probes of a majority of the remaining voters report the new
+membership, which takes up to about a second. 1,920 further runs passed. A node that is asked to remove itself gets no such
+probes and still answers at once, so the same window remains there.
