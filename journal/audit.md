@@ -35,7 +35,7 @@ I expected occasional long pages to expose the last one. It needs a second long 
 the first waits for flow control. One request in 50 is now six concurrent long pages on one endpoint.
 
 A history cannot show a lost wake-up, because a waiting read repeats itself every 1 to 5 s. A test now appends each event
-only after the previous one arrived. It also passed in a copy with those timers set to hours.
+only after the previous one arrived. It also passed in a copy with those timers set to hours, and failed there once stream wake-ups were removed.
 
 ## Unreadable sectors
 
@@ -55,13 +55,18 @@ discarded whole, because zeroes at its end would pass for a torn write. This ran
 ## Results
 
 No violation by the product was found, and reading the optimized paths found no defect. The host had 32 cores and a load
-average of 50 to 320. All runs had TLS, every interface and every fault class.
+average of 20 to 320. The first three runs had TLS, every interface and every fault class.
 
 | Seed | Nodes | Faults for | Faults | Acknowledged events |
 | --- | --- | --- | --- | --- |
 | 2896483864 | 15 | 120 s | 156 | 113,738 |
 | 4287953901, up to 100 events per stream and append | 6 | 100 s | 75 | 540,543 |
 | 46791823, race detector | 6 | 90 s | 69 | 14,381 |
+| 1125555210, TLS; members, disks, outages, partitions and links | 10 | 170 s | 135 | 85,584 |
+| 4101334631; members, kills, outages and links | 11 | 170 s | 236 | 121,644 |
+
+On two cores with the race detector, the new short plan passed with only one successful KurrentDB append, because its
+commands saturated the host. Its rate now follows the count of cores, which gave 12 and 14.
 
 Not checked on histories: KurrentDB filters, stream subscriptions and forward stream reads, imports, named consumers,
 client certificates and tokens, and builds as a restricted user. Scripted tests cover them.
