@@ -86,24 +86,25 @@ an intact WAL.
 
 ## Faults found by 100,000 seeds
 
-About one seed in 2,000 failed at commit 9b64811. No seed of the table lost an acknowledged event. All but the first
+At commit 9b64811, 32 seeds failed. None lost an acknowledged event. All but the first
 cause need a minority that keeps running with its faults, so stopping the minority hides them.
 
 | Cause | Seeds | Fix |
 | --- | --- | --- |
-| A node fetched its own log up to its checkpoint, and the fsync failed. The next boot found the log in the page cache, confirmed, and never synced it. A power loss then damaged a node that counted as intact. | 1350420 | `Restore` syncs both logs. |
-| The leader committed with a bridge node and did not reach a restarted voter. That voter stayed unconfirmed, so it reported no mirror, and it had the last copy of one. | 1317139, 1326487, 1343703, 1356790, 1357582, 1365266, 1375264, 1375480, 1406334 | Leadership moves to a follower that reaches the voter. |
+| A node fetched its own log up to its checkpoint, and the fsync failed. The next boot found the log in the page cache, confirmed, and never synced it. A power loss then damaged a node that counted as intact. | 1350420, 1353814 | `Restore` syncs both logs. |
+| The leader committed with a bridge node and did not reach a restarted voter. That voter stayed unconfirmed, so it reported no mirror, and it had the last copy of one. | 1317139, 1326487, 1339543, 1343703, 1349406, 1356790, 1357582, 1365266, 1373022, 1375264, 1375480, 1404242, 1406334 | Leadership moves to a follower that reaches the voter. |
 | In the same topology, the voter could not record that it had space again. With the full leader, no majority seemed to have any. | 1330595, 1347606, 1371035 | The same. |
-| The leader's apply was blocked, and the link from its only follower dropped large messages, forwarded appends included. | 1327206 | The same; also, a task of more than 10 s counts as a stall. |
+| The leader's apply was blocked, and the link from its only follower dropped large messages, forwarded appends included. | 1327206, 1339846 | The same; also, a task of more than 10 s counts as a stall. |
 | A leader with a full WAL counted itself as receiving, and could not transfer to an unconfirmed follower. | 1331878 | The delivery check judges the leader's disk like a follower's. |
-| A follower with a full disk counted as receiving, which hid that the leader's links to two healthy ones dropped large messages. | 1317937, 1346934 | Such a healthy follower is a reason to step down. |
+| A follower with a full disk counted as receiving, which hid that the leader's links to two healthy ones dropped large messages. | 1317937, 1346934, 1354357 | Such a healthy follower is a reason to step down. |
 | The followers had the needed entry, the leader lacked their acknowledgements, and each retransmission was too large. | 1397407 | The check uses `Match` instead of the reported last index. |
-| The node with the longest log reached a majority only with a damaged node. It could not win, but was present, so its rejection blocked the unconfirmed majority. | 1351159, 1395578, 1406937 | A node is impaired unless it reaches a majority that can vote. |
+| The node with the longest log reached a majority only with a damaged node or a full disk. It could not win, but was present, so its rejection blocked the unconfirmed majority. | 1351159, 1395578, 1397015, 1406770, 1406937 | A node is impaired unless it reaches a majority that can vote. |
 | A full disk extended every campaign to 15 s, which is as long as a leader with a wrong MTU abstains. That leader won every time. | 1371524 | A campaign does not wait for a disk that cannot finish within it. |
+| After a power loss every election needed the vote of a 6 s disk. Meanwhile a candidate on the other side of a bridge node started a higher term, so each winner was already deposed. | 1398702 | A voter grants no other PreVote while its candidate may still wait for a disk. |
 
-A fix changes the random sequence, so a seed that passes with it proves little: the added fsync alone made 14 of the 22
+A fix changes the random sequence, so a seed that passes with it proves little: the added fsync alone made 14 of the first 22
 pass. Each fix was therefore also enabled in the middle of the unchanged run, 20 s into the second phase (the fsync, for
-one boot). All 22 seeds fail without that and pass with it.
+one boot). All 32 seeds fail without that and pass with it.
 
 Options not chosen:
 

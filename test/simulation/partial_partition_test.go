@@ -97,8 +97,9 @@ func TestLeaderThatCannotApplyTransfersLeadership(t *testing.T) {
 
 func TestLongestLogThatCannotWinDoesNotBlockAnElection(t *testing.T) {
 	for name, disableVoter := range map[string]func(r *realmTest, voter, bridge *simulation.Node){
-		"empty disk": func(_ *realmTest, voter, _ *simulation.Node) { restartOnDisk(voter, vfs.NewMemory()) },
-		"full disk":  func(_ *realmTest, voter, _ *simulation.Node) { voter.RefuseWrites() },
+		"empty disk":   func(_ *realmTest, voter, _ *simulation.Node) { restartOnDisk(voter, vfs.NewMemory()) },
+		"full disk":    func(_ *realmTest, voter, _ *simulation.Node) { voter.RefuseWrites() },
+		"stalled disk": func(_ *realmTest, voter, _ *simulation.Node) { voter.SyncLatency = time.Hour },
 		"unregistered boot": func(r *realmTest, voter, bridge *simulation.Node) {
 			r.cutLinks(voter, bridge)
 			voter.Kill()
@@ -135,4 +136,16 @@ func TestCampaignDoesNotWaitForAFullDisk(t *testing.T) {
 	r.RunFor(gracePeriod + 3*time.Second)
 	a.Kill()
 	r.realm.WaitUntilServing(2*gracePeriod, []*simulation.Node{c, d, e})
+}
+
+func TestCandidatesThatWaitForASlowDiskDoNotDeposeEachOther(t *testing.T) {
+	simulation.RunSeeds(t, 20, func(t *testing.T, seed uint64) {
+		r := newRealmTest(t, seed)
+		nodes := r.foundRealm(5)
+		simulation.CutPower(nodes...)
+		r.cutLinks(nodes[0], nodes[3:]...)
+		nodes[1].SyncLatency = 6 * time.Second
+		simulation.StartNodes(nodes...)
+		r.waitUntil(time.Minute, "a leader is confirmed", func() bool { return r.realm.FindLeader() != nil })
+	})
 }

@@ -177,6 +177,11 @@ func (r *randomRun) requireProgressOfMajority() {
 		simulation.CutPower(simulation.ExcludeNodes(r.realm.Nodes, majority...)...)
 		r.waitUntilServing(majority...)
 	}
+	r.requireLargeProposal()
+}
+
+// requireLargeProposal runs until a new proposal of more than simulation.SmallMessageBytes is acknowledged.
+func (r *randomRun) requireLargeProposal() {
 	first, hasProgress := len(r.proposals), false
 	stop := r.Repeat(200*time.Millisecond, func() {
 		hasProgress = slices.ContainsFunc(r.proposals[first:], func(p *proposal) bool { return p.isAcknowledged() && len(p.command) > simulation.SmallMessageBytes })

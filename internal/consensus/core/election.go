@@ -10,6 +10,9 @@ import (
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
+// campaignWriteCount is the count of consecutive writes that a campaign waits for.
+const campaignWriteCount = 3
+
 // election replaces Raft's election timer, which cannot be seeded, and withholds
 // votes from Raft until their senders form a sufficient set.
 //
@@ -18,6 +21,9 @@ import (
 // split vote is rare although the timeout itself is not randomized.
 type election struct {
 	deadline time.Duration
+	// voteDeadline is the time until which the candidate that has this node's vote may wait for
+	// slower disks. Until then the node grants no other PreVote, which would end that term.
+	voteDeadline time.Duration
 	// schedulingDelay is a decaying maximum of how late this node's own timer
 	// fired. On an overloaded host the leader is as late, so it extends the timeout.
 	schedulingDelay time.Duration
@@ -53,7 +59,7 @@ func (c *Core) recordSchedulingDelay(delay time.Duration) {
 // recordLeaderContact restarts the election timeout. Scheduling delays within half a heartbeat interval are normal.
 func (c *Core) recordLeaderContact() {
 	extension := c.computeTickInterval() - c.config.HeartbeatInterval + 4*max(0, c.election.schedulingDelay-c.config.HeartbeatInterval/2)
-	c.election.deadline = c.now + c.config.ElectionTimeout + extension
+	c.election.deadline, c.election.voteDeadline = c.now+c.config.ElectionTimeout+extension, 0
 }
 
 func (c *Core) runElectionTimer() {
@@ -108,20 +114,30 @@ func (c *Core) scheduleCampaign(suspect uint64) {
 func (c *Core) postponeCampaign() {
 	latencies := []time.Duration{c.estimateSyncLatency()}
 	for _, name := range c.log.membership.Voters() {
-		if voter := c.findPeer(name); voter != nil && c.isReachable(name) && c.canPersistVote(voter) {
+		if voter := c.findPeer(name); voter != nil && c.isReachable(name) && voter.canPersistVote() {
 			latencies = append(latencies, voter.answer.SyncLatency)
 		}
 	}
 	slices.Sort(latencies)
 	// After each failure the campaign waits for one more voter, as it may need all of them.
 	latency := latencies[min(len(c.log.membership.Members)/2+max(0, c.election.failureCount-1), len(latencies)-1)]
-	delay := c.config.ElectionTimeout/2 + 3*min(latency, c.config.GracePeriod)
-	c.election.deadline = c.now + delay + c.drawDuration(c.config.ElectionTimeout/2)
+	if !c.log.membership.HasMajority(c.isHealthy) {
+		// Without a confirmed majority, a sufficient set includes the slowest voter.
+		latency = latencies[len(latencies)-1]
+	}
+	c.election.voteDeadline = c.now + campaignWriteCount*min(latency, c.config.GracePeriod)
+	c.election.deadline = c.election.voteDeadline + c.config.ElectionTimeout/2 + c.drawDuration(c.config.ElectionTimeout/2)
 }
 
-// canPersistVote reports whether the disk of a reachable voter can finish a write within the longest campaign.
-func (c *Core) canPersistVote(voter *peer) bool {
-	return !voter.flags.Has(wire.FlagDiskFull) && voter.answer.SyncLatency < 3*c.config.GracePeriod
+func (p *peer) canPersistVote() bool {
+	return !p.flags.Has(wire.FlagDiskFull) && !p.flags.Has(wire.FlagDiskStalled)
+}
+
+// awaitsOtherCandidate reports whether this node has voted for a node other than candidate, which may still win.
+func (c *Core) awaitsOtherCandidate(candidate *peer) bool {
+	chosen := c.findPeerByID(c.log.hardState.Vote)
+	return c.now < c.election.voteDeadline && chosen != nil && chosen != candidate &&
+		c.isReachable(chosen.name) && !chosen.flags.Has(wire.FlagImpaired)
 }
 
 func (c *Core) restartElectionTimer(previous raft.StateType) {
@@ -133,6 +149,9 @@ func (c *Core) restartElectionTimer(previous raft.StateType) {
 
 // receiveVoteRequest makes a damaged node abstain: its rejection carries wire.FlagDamaged.
 func (c *Core) receiveVoteRequest(candidate *peer, request *raftpb.Message) {
+	if request.GetType() == raftpb.MsgPreVote && c.awaitsOtherCandidate(candidate) {
+		return
+	}
 	if !c.isDamaged() {
 		c.stepRaft(request)
 		return

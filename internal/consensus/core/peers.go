@@ -194,6 +194,7 @@ func (c *Core) computeFlags() (flags wire.Flags) {
 	setFlag(wire.FlagImpaired, c.recovery.impaired || !c.hasRealm())
 	setFlag(wire.FlagDiskFull, c.writer.diskFull)
 	setFlag(wire.FlagBacklogged, c.isBacklogged())
+	setFlag(wire.FlagDiskStalled, c.measureWriteAge() > campaignWriteCount*c.config.GracePeriod)
 	return flags
 }
 

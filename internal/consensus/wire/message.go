@@ -24,6 +24,8 @@ const (
 	FlagDiskFull
 	// FlagBacklogged means that the sender drops entries until its disk or state machine catches up.
 	FlagBacklogged
+	// FlagDiskStalled means that the sender's current WAL write has outlasted the longest campaign.
+	FlagDiskStalled
 )
 
 // Has reports whether flag is set.
