@@ -27,6 +27,17 @@ prefetch, which was removed because a stalled subscriber held that page.
 The replay's own goroutine was then still the busiest stage: 1.8 CPU-seconds in 3 s, most of it its share of decoding, against
 1.0 for the socket writer and 1.2 for the client's decoder. Now the blocks of the page after the next are decoded into the cache in
 the background, which a stalled subscriber does not retain. By itself that gave 1.19 to 1.38 and 1.98 to 2.43 million events/s (loaded).
+The idle machine showed less, and a cost (three alternating runs; in three of the six its vCPUs waited 3–8 s for the host):
+
+| | Without read-ahead | With |
+| --- | --- | --- |
+| `realmlog bench replay --events 1000000`, million events/s | 1.93–2.11 | 2.36–2.56 |
+| The same, merged order | 1.87–2.12 | 2.38–2.82 |
+| Go client cell; the leader's µs per event | 1.98–2.23; 1.19–1.27 | 2.30–2.47; 1.35–1.46 |
+| Server-sent events, thousand events/s | 825–947 | 669–875 |
+| 10 KiB events | 83–91 | 89–92 |
+
+It was kept for the replay target. The extra CPU and the lower rate of server-sent events, which gained on the loaded host, are not explained.
 
 Not built: sending sealed blocks to the Go client. It would pass the socket roofline and send a sixth of the bytes, but the storage
 format would become part of the client protocol.
