@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/node"
+	"github.com/kolvana/realmlog/internal/server/access"
 )
 
 // Offsets of a node's ports from its first one.
@@ -71,6 +72,7 @@ func (o HQNodeOptions) validate() error {
 
 func (o HQNodeOptions) buildConfig() node.Config {
 	config := node.Config{Realm: fleet.HQ, Node: fleet.FormatNodeName(fleet.HQ, o.NodeNumber), Relays: fleet.NewOpenRelays()}
+	config.RemoteAppends = access.NewOpenRules(fleet.HQ)
 	for index, host := range o.Layout.Hosts {
 		config.Members = append(config.Members, api.Member{
 			Name:        fleet.FormatNodeName(fleet.HQ, index+1),
