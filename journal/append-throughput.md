@@ -49,8 +49,15 @@ appends, so there were under three units of work for five stages.
 | The first row with `GOGC=400` | 191,000, 245,000, 248,000 | 39.4, 28.3, 27.7 |
 | The first row with `O_DIRECT` for the WAL | 219,000, 240,000, 245,000 | 30.3, 27.8, 27.3 |
 
-Small entries cost CPU time. 128 KiB was chosen: with 3,072 in flight, loaded, it took 26.0–26.4 CPU-s per million
-against 27.9–29.7 for 64 KiB.
+Small entries cost CPU time. After all other changes 128 KiB was chosen, from these alternating idle runs. That machine was
+slower than the one under "Result".
+
+| Entries; in flight | Appends/s | p99, ms | CPU-s per million |
+| --- | --- | --- | --- |
+| 64 KiB; 3,072 | 276,000–328,000 | 15.6–34.1 | 32.1–38.1 |
+| **128 KiB; 3,072** | 321,000–345,000 | 15.4–17.2 | 28.7–30.5 |
+| 64 KiB; 4,096 | 323,000–333,000 | 21.0–22.4 | 32.6–33.5 |
+| 128 KiB; 4,096 | 348,000–378,000 | 18.9–21.0 | 28.2–30.0 |
 
 ## The tail
 

@@ -73,7 +73,7 @@ needs no reference count.
 took all its page faults in one batch. It is now touched gradually before use; the slowest batch was then 36–76 ms, and
 a block profile showed the writer waiting 16 ms in all for locks over 100 million events. The run with 194 million
 events had one batch of 91 s. The host was short of memory in that period (137 s of full memory pressure stalls), which
-is the likely cause, but that run has not been repeated.
+is the likely cause, and a later repetition, with sharded hash tables, had no batch above 49 ms.
 
 ## What remains
 
