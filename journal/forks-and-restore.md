@@ -69,3 +69,11 @@ and its client was told had failed. They stay out. The test now forces one more 
   now truncated only on a confirmed node.
 - `RealmRestored` took the local clock, because an unfounded realm has no median. Commit times never decrease, so a
   clock a year ahead would have frozen them for a year. The event now keeps its parent's time.
+
+## A resolution undone by a lagging peer
+
+One of 14 runs of the whole suite replayed the old history after `fork resolve`. Reading the code showed how: a node
+that had applied the resolution kept its current peer as its source and asked for the log by realm name. A peer that had
+not applied it yet answered with the archived history, whose chain fits the shared prefix, and a watermark on it could
+commit. Reports carried the generation; transfers did not. Peers are now asked for `REALM.NUMBER`. The regression
+test covers the request and the peer's answer; the race itself was not reproduced a second time.

@@ -8,9 +8,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
-	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transfer"
 )
@@ -43,9 +41,9 @@ func (w *mirrorWriter) runAttempt(ctx context.Context) {
 	var lineage store.Lineage
 	switch source := attempt.Source; {
 	case source.IsLink():
-		lineage, err = w.fetchFromLink(ctx, source.Link, attempt.Log, attempt.Origin)
+		lineage, err = w.fetchFromLink(ctx, attempt)
 	case source.Peer != "":
-		err = w.fetchFromPeer(ctx, source.Peer, attempt.Log)
+		err = w.fetchFromPeer(ctx, attempt)
 	default:
 		<-ctx.Done()
 	}
@@ -62,23 +60,23 @@ func (w *mirrorWriter) runAttempt(ctx context.Context) {
 	}
 }
 
-func (w *mirrorWriter) fetchFromLink(ctx context.Context, id plan.LinkID, log *storage.Log, origin store.Origin) (store.Lineage, error) {
-	conn, err := w.shipper.links.openTransfer(id, origin)
+func (w *mirrorWriter) fetchFromLink(ctx context.Context, attempt replica.Attempt) (store.Lineage, error) {
+	conn, err := w.shipper.links.openTransfer(attempt.Source.Link, attempt.Origin)
 	if err != nil {
 		return nil, err
 	}
 	throttle := w.shipper.throttle
-	err = w.fetchLog(ctx, conn, log, transfer.FetchOptions{VerifyChain: true, Pace: throttle.newPace(throttle.receiving, &w.HasBacklog)})
+	err = w.fetchLog(ctx, conn, attempt, transfer.FetchOptions{VerifyChain: true, Pace: throttle.newPace(throttle.receiving, &w.HasBacklog)})
 	return conn.lineage, err
 }
 
-func (w *mirrorWriter) fetchFromPeer(ctx context.Context, name string, log *storage.Log) error {
-	conn, err := w.shipper.peers.dialPeer(ctx, name, store.TransferChannel)
+func (w *mirrorWriter) fetchFromPeer(ctx context.Context, attempt replica.Attempt) error {
+	conn, err := w.shipper.peers.dialPeer(ctx, attempt.Source.Peer, store.TransferChannel)
 	if err != nil {
 		return err
 	}
 	pace := w.shipper.throttle.newPace(w.shipper.throttle.receiving, &w.HasBacklog)
-	return w.fetchLog(ctx, conn, log, transfer.FetchOptions{
+	return w.fetchLog(ctx, conn, attempt, transfer.FetchOptions{
 		// What comes from a link has been paced there. Only a rebuild needs a limit of its own.
 		Pace: func(ctx context.Context, byteCount int) error {
 			if w.shipper.view.Load().Local.Whole {
@@ -89,13 +87,13 @@ func (w *mirrorWriter) fetchFromPeer(ctx context.Context, name string, log *stor
 	})
 }
 
-func (w *mirrorWriter) fetchLog(ctx context.Context, conn io.ReadWriteCloser, log *storage.Log, options transfer.FetchOptions) error {
-	sink := &limitedSink{Sink: log, cores: w.shipper.throttle.cores, hasBacklog: &w.HasBacklog}
+func (w *mirrorWriter) fetchLog(ctx context.Context, conn io.ReadWriteCloser, attempt replica.Attempt, options transfer.FetchOptions) error {
+	sink := &limitedSink{Sink: attempt.Log, cores: w.shipper.throttle.cores, hasBacklog: &w.HasBacklog}
 	defer sink.releaseCore()
 	options.MaxWindowBytes = maxWindowBytes
 	options.OnProgress = func(_, _ api.Position) {
 		sink.releaseCore()
 		w.requestSync()
 	}
-	return transfer.Fetch(ctx, conn, w.Origin, sink, options)
+	return transfer.Fetch(ctx, conn, attempt.LogName(), sink, options)
 }

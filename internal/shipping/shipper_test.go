@@ -87,7 +87,9 @@ func TestLinkedRealmReachesThirdRealmsOnlyAsTheRelaysAllow(t *testing.T) {
 	log, err := guest.store.MirrorLog("lab")
 	require.NoError(t, err)
 	writer := mirrorWriter{mirror: guest.mirrors.findMirror("lab")}
-	lineage, err := writer.fetchFromLink(t.Context(), guest.links.list()[0].ID, log, replica.ReadOrigin(guest.store, "lab"))
+	lineage, err := writer.fetchFromLink(t.Context(), replica.Attempt{
+		Source: plan.Source{Link: guest.links.list()[0].ID}, Log: log, Origin: replica.ReadOrigin(guest.store, "lab"),
+	})
 	require.ErrorIs(t, err, transfer.ErrSourceFailed)
 	require.Empty(t, lineage)
 	require.Zero(t, log.End())

@@ -8,7 +8,7 @@ import (
 )
 
 // TransferChannel serves each log of a node to its peers with transfer.Serve,
-// under the name of the log's origin realm. A mirror is served beyond its watermark.
+// under the names of machine.Machine.FindLog. A mirror is served beyond its watermark.
 const TransferChannel transport.Channel = "store.transfer"
 
 // The types of package machine that appear in the methods of Store.

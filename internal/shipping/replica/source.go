@@ -37,6 +37,15 @@ type Attempt struct {
 	Origin machine.Origin
 }
 
+// LogName returns the log to request from Source. A peer is asked for the exact
+// history: until it applies a fork resolution, the realm's name means the old one there.
+func (a Attempt) LogName() string {
+	if a.Source.IsLink() {
+		return a.Origin.Realm
+	}
+	return a.Origin.LogName()
+}
+
 // Failure is the response to a failed Attempt.
 type Failure struct {
 	// RetryDelay is how long the source is avoided.

@@ -89,8 +89,8 @@ func (b *batch) applyResolveFork(origin string, generation uint64, archive strin
 	sharedFences := slices.DeleteFunc(slices.Clone(history.Fences), func(fence Fence) bool { return fence.Parent.Position >= base.Position })
 	history.Name = archive
 	b.state.histories = append(b.state.histories, History{
-		Origin: Origin{Realm: origin, Watermark: base, Generation: generation + 1, Fences: sharedFences},
-		Name:   origin, Number: history.Number + 1, Base: base,
+		Origin: Origin{Realm: origin, Number: history.Number + 1, Watermark: base, Generation: generation + 1, Fences: sharedFences},
+		Name:   origin, Base: base,
 	})
 	return nil
 }

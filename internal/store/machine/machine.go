@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -161,7 +162,9 @@ func (m *Machine) FindLog(name string) (*eventlog.Log, error) {
 	case MergeLogName:
 		return m.merge, nil
 	}
-	history := &History{Origin: Origin{Realm: name}, Name: name}
+	// An origin's first history is copied between peers before any command names it.
+	origin := strings.TrimSuffix(name, Origin{}.LogName())
+	history := &History{Origin: Origin{Realm: origin}, Name: origin}
 	m.mutex.Lock()
 	isKnown := m.mirrors[history.key()] != nil
 	m.mutex.Unlock()

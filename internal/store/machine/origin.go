@@ -4,6 +4,7 @@
 package machine
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 // Origin is the replicated state of the mirror of another realm.
 type Origin struct {
 	Realm string
+	// Number counts the earlier histories of Realm.
+	Number uint64
 	// Watermark ends the readable prefix of the mirror.
 	Watermark event.Mark
 	// Fork describes the conflicting history that stopped the mirror, if any.
@@ -23,6 +26,9 @@ type Origin struct {
 	// Fences lists the restores of Realm from this mirror, oldest first.
 	Fences []Fence
 }
+
+// LogName identifies this history of Realm among peers and on disk. It never changes.
+func (o Origin) LogName() string { return fmt.Sprintf("%s.%d", o.Realm, o.Number) }
 
 // Fence ends an incarnation of an origin at a committed watermark. The only
 // event that may follow Parent is the RealmRestored event of Incarnation, which

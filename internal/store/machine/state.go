@@ -24,8 +24,6 @@ type History struct {
 	Origin
 	// Name is what readers call the history: Realm, or the name of the archive.
 	Name string
-	// Number counts the earlier histories of Realm.
-	Number uint64
 	// Base ends the prefix shared with the previous history, which is not merged a second time.
 	Base event.Mark
 	// ForkLineage is the lineage of the source that caused Fork.
@@ -38,9 +36,6 @@ type History struct {
 
 // IsArchive reports whether a later history has replaced this one.
 func (h *History) IsArchive() bool { return h.Name != h.Realm }
-
-// LogName identifies the history among peers and on disk. Unlike Name it never changes.
-func (h *History) LogName() string { return fmt.Sprintf("%s.%d", h.Realm, h.Number) }
 
 // HasPendingFence reports whether the watermark has yet to pass the last fence.
 func (h *History) HasPendingFence() bool {

@@ -186,7 +186,7 @@ func (m *mirror) startAttempt() {
 
 func (m *mirror) startFetch(attempt replica.Attempt) (*fetch, error) {
 	s, source, onEnd := m.owner, attempt.Source, func(err error) { m.failAttempt(attempt, err) }
-	receiver, err := transfer.NewReceiver(m.Origin, attempt.Log, transfer.FetchOptions{
+	receiver, err := transfer.NewReceiver(attempt.LogName(), attempt.Log, transfer.FetchOptions{
 		VerifyChain: source.IsLink(), MaxWindowBytes: s.realm.maxWindowBytes,
 		OnProgress: func(_, _ api.Position) {
 			m.requestSync()
