@@ -21,4 +21,5 @@ plugins:
       - pool=github.com/kolvana/realmlog/api/realmlogv1.AppendOutcome
       - pool=github.com/kolvana/realmlog/api/realmlogv1.AppendResult
       - pool=github.com/kolvana/realmlog/api/realmlogv1.EventPage
+      - pool=github.com/kolvana/realmlog/api/realmlogv1.StreamPage
       - pool=github.com/kolvana/realmlog/api/realmlogv1.Event

@@ -2,6 +2,14 @@ package api
 
 import "time"
 
+// Generation identifies one history of a mirrored realm. It starts at 0 and rises
+// with each resolved fork, after which a position or version can belong to another
+// event. It is always 0 for the local realm and the merged order.
+//
+// A request with an earlier generation gets CodeFailedPrecondition, unless it reads
+// forward and everything before its start is in the prefix that both histories share.
+type Generation uint64
+
 // ReadStreamRequest selects one page of a stream.
 type ReadStreamRequest struct {
 	Stream string
@@ -19,6 +27,8 @@ type ReadStreamRequest struct {
 	Wait bool
 	// MinPosition blocks until the stream's realm is readable up to this position.
 	MinPosition Position
+	// Generation is that of the page from which From was derived. Nil accepts any.
+	Generation *Generation
 }
 
 // StreamEnd is a version past the end of every stream.
@@ -29,6 +39,8 @@ type StreamPage struct {
 	Events      []Event
 	LastVersion Version
 	Sealed      bool
+	// Generation is the next request's Generation.
+	Generation Generation
 	// Mirror says how current the page is. It is nil for the local realm.
 	Mirror *MirrorStatus
 }
@@ -50,6 +62,8 @@ type ReadEventsRequest struct {
 	Wait bool
 	// MinPosition blocks until Realm is readable up to this position.
 	MinPosition Position
+	// Generation is that of the page from which After was taken. Nil accepts any.
+	Generation *Generation
 }
 
 // Filter restricts a replay. The zero value matches every event.
@@ -67,6 +81,8 @@ type EventPage struct {
 	Events []Event
 	// Cursor is the next request's After.
 	Cursor Cursor
+	// Generation is the next request's Generation.
+	Generation Generation
 	// End is true if no further event matched at the time of the read.
 	End bool
 	// Mirror is set in the replay of one remote realm.

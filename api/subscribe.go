@@ -21,12 +21,12 @@ func IsTransient(err error) bool {
 	return code == CodeUnavailable || code == CodeOverloaded
 }
 
-// EventStreamer is implemented by a Store that delivers consecutive pages
-// faster than repeated calls of ReadEvents. ReplayPages uses it.
-type EventStreamer interface {
-	// StreamEvents yields consecutive pages until the first error or, without
-	// request.Wait, the page that has End set.
+// PageStreamer is implemented by a Store that delivers consecutive pages faster
+// than repeated reads. ReplayPages and ReadStreamPages use it. Each sequence ends
+// with the first error, or with the page for which the request's Advance returns false.
+type PageStreamer interface {
 	StreamEvents(ctx context.Context, request ReadEventsRequest) iter.Seq2[EventPage, error]
+	StreamVersions(ctx context.Context, request ReadStreamRequest) iter.Seq2[StreamPage, error]
 }
 
 // SubscribeEvents yields the events after request.After, then live events,
@@ -44,43 +44,28 @@ func ReplayEvents(ctx context.Context, store Store, request ReadEventsRequest) i
 
 // ReplayPages yields consecutive pages, which may be empty. It ends at the head
 // or with the first error; with request.Wait it behaves like SubscribeEvents.
+// Each page requires the Generation of the previous one.
 func ReplayPages(ctx context.Context, store Store, request ReadEventsRequest) iter.Seq2[EventPage, error] {
-	return func(yield func(EventPage, error) bool) {
-		request := request
-		var delay time.Duration
-		follows := request.Wait && !request.Backward
-		for {
-			for page, err := range streamEvents(ctx, store, request) {
-				if err != nil {
-					if err = awaitRetry(ctx, err, follows, &delay); err != nil {
-						yield(EventPage{}, err)
-						return
-					}
-					break
-				}
-				if !yield(page, nil) || page.End && !follows {
-					return
-				}
-				request.After, delay = page.Cursor, 0
+	reader := pageReader[ReadEventsRequest, EventPage]{
+		follows: request.Wait && !request.Backward, advance: (*ReadEventsRequest).Advance,
+		read: func(request ReadEventsRequest) (EventPage, error) {
+			if request.Generation == nil && request.Realm != "" && request.After > 0 {
+				// The generation of After must be known before a wait, which a reconnect can interrupt.
+				request.Wait = false
 			}
-		}
+			return store.ReadEvents(ctx, request)
+		},
 	}
+	if streamer, ok := store.(PageStreamer); ok {
+		reader.stream = streamer.StreamEvents
+	}
+	return reader.readPages(ctx, request)
 }
 
-func streamEvents(ctx context.Context, store Store, request ReadEventsRequest) iter.Seq2[EventPage, error] {
-	if streamer, ok := store.(EventStreamer); ok {
-		return streamer.StreamEvents(ctx, request)
-	}
-	return func(yield func(EventPage, error) bool) {
-		for ctx.Err() == nil {
-			page, err := store.ReadEvents(ctx, request)
-			if !yield(page, err) || err != nil {
-				return
-			}
-			request.After = page.Cursor
-		}
-		yield(EventPage{}, context.Cause(ctx))
-	}
+// Advance moves the request past page and reports whether another page can follow.
+func (r *ReadEventsRequest) Advance(page EventPage) bool {
+	r.After, r.Generation = page.Cursor, new(page.Generation)
+	return !page.End || r.Wait && !r.Backward
 }
 
 // SubscribeStream is SubscribeEvents for one stream, from request.From. The
@@ -98,30 +83,34 @@ func ReadStreamEvents(ctx context.Context, store Store, request ReadStreamReques
 
 // ReadStreamPages yields consecutive pages of a stream. It ends at the stream's
 // end or with the first error; with request.Wait it behaves like SubscribeStream.
+// Each page requires the Generation of the previous one.
 func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest) iter.Seq2[StreamPage, error] {
-	return func(yield func(StreamPage, error) bool) {
-		request := request
-		var delay time.Duration
-		for ctx.Err() == nil {
-			page, err := store.ReadStream(ctx, request)
-			if err != nil {
-				if err = awaitRetry(ctx, err, request.Wait && !request.Backward, &delay); err != nil {
-					yield(StreamPage{}, err)
-					return
-				}
-				continue
-			}
-			delay = 0
-			if hasMore := request.advance(page); !yield(page, nil) || !hasMore {
-				return
-			}
-		}
-		yield(StreamPage{}, context.Cause(ctx))
+	reader := pageReader[ReadStreamRequest, StreamPage]{
+		follows: request.Wait && !request.Backward, advance: (*ReadStreamRequest).Advance,
+		// Most streams fit in one page.
+		readsFirstPage: true,
 	}
+	reader.read = func(request ReadStreamRequest) (StreamPage, error) {
+		if request.Generation != nil || request.From == 0 || !reader.follows {
+			return store.ReadStream(ctx, request)
+		}
+		// The generation of From must be known before a wait, as in ReplayPages.
+		request.Wait = false
+		if page, err := store.ReadStream(ctx, request); CodeOf(err) != CodeNotFound {
+			return page, err
+		}
+		request.Wait = true
+		return store.ReadStream(ctx, request)
+	}
+	if streamer, ok := store.(PageStreamer); ok {
+		reader.stream = streamer.StreamVersions
+	}
+	return reader.readPages(ctx, request)
 }
 
-// advance moves From past page and reports whether another page can follow.
-func (r *ReadStreamRequest) advance(page StreamPage) bool {
+// Advance moves the request past page and reports whether another page can follow.
+func (r *ReadStreamRequest) Advance(page StreamPage) bool {
+	r.Generation = new(page.Generation)
 	if len(page.Events) == 0 {
 		return r.Wait && !r.Backward && !page.Sealed
 	}
@@ -132,6 +121,47 @@ func (r *ReadStreamRequest) advance(page StreamPage) bool {
 	}
 	r.From = lastRead + 1
 	return lastRead < page.LastVersion || r.Wait && !page.Sealed
+}
+
+// pageReader reads the consecutive pages of either kind of request.
+type pageReader[Request, Page any] struct {
+	read    func(Request) (Page, error)
+	advance func(*Request, Page) (hasMore bool)
+	// stream, unless it is nil, replaces read. With readsFirstPage it does so from the second page.
+	stream         func(context.Context, Request) iter.Seq2[Page, error]
+	readsFirstPage bool
+	// follows enables retries after transient errors.
+	follows bool
+}
+
+func (r pageReader[Request, Page]) readPages(ctx context.Context, first Request) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		var delay time.Duration
+		var noPage Page
+		for request, isFirstPage := first, true; ctx.Err() == nil; {
+			for page, err := range r.openPages(ctx, request, isFirstPage) {
+				if err != nil {
+					if err = awaitRetry(ctx, err, r.follows, &delay); err != nil {
+						yield(noPage, err)
+						return
+					}
+					break
+				}
+				delay, isFirstPage = 0, false
+				if hasMore := r.advance(&request, page); !yield(page, nil) || !hasMore {
+					return
+				}
+			}
+		}
+		yield(noPage, context.Cause(ctx))
+	}
+}
+
+func (r pageReader[Request, Page]) openPages(ctx context.Context, request Request, isFirstPage bool) iter.Seq2[Page, error] {
+	if r.stream == nil || isFirstPage && r.readsFirstPage {
+		return func(yield func(Page, error) bool) { yield(r.read(request)) }
+	}
+	return r.stream(ctx, request)
 }
 
 // awaitRetry returns the error that ends a read, or nil after a backoff that doubles delay.

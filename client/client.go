@@ -49,10 +49,10 @@ type Client struct {
 }
 
 var (
-	_ api.Store         = (*Client)(nil)
-	_ api.EventStreamer = (*Client)(nil)
-	_ api.Admin         = (*Client)(nil)
-	_ api.Builds        = (*Client)(nil)
+	_ api.Store        = (*Client)(nil)
+	_ api.PageStreamer = (*Client)(nil)
+	_ api.Admin        = (*Client)(nil)
+	_ api.Builds       = (*Client)(nil)
 )
 
 // New checks config and returns a Client that connects at its first call.

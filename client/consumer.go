@@ -115,17 +115,26 @@ func (c *Consumer) loadCursor(ctx context.Context) error {
 	return c.verifyHistory(ctx)
 }
 
-// verifyHistory compares commit times, because a writer that repeats its appends reuses event IDs.
+// verifyHistory finds the generation in which the saved cursor is valid. A saved generation
+// would not do: a restore of the connected realm assigns merged cursors and generations anew.
+// It compares commit times, because a writer that repeats its appends reuses event IDs.
 func (c *Consumer) verifyHistory(ctx context.Context) error {
 	request := api.ReadEventsRequest{
 		Realm: c.saved.Realm, After: max(c.saved.Cursor, 1) - 1, Limit: 1,
 		Filter: api.Filter{StreamPrefix: c.saved.StreamPrefix, Types: c.saved.Types},
 	}
-	for event, err := range api.ReplayEvents(ctx, c.store, request) {
-		if err != nil || event.Cursor == c.saved.Cursor && event.Time.Equal(c.saved.EventTime) {
+	for page, err := range api.ReplayPages(ctx, c.store, request) {
+		if err != nil {
 			return err
 		}
-		break
+		if len(page.Events) == 0 {
+			continue
+		}
+		if event := page.Events[0]; event.Cursor != c.saved.Cursor || !event.Time.Equal(c.saved.EventTime) {
+			break
+		}
+		c.request.Generation = new(page.Generation)
+		return nil
 	}
 	return api.Errorf(api.CodeFailedPrecondition, "cursor %d in %q belongs to another history, which a restore or `realmlog fork resolve` has replaced; "+
 		"start a consumer with another name before the point of the fork", c.saved.Cursor, c.stream)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"iter"
 
+	"google.golang.org/grpc"
+
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/internal/wire"
@@ -37,34 +39,24 @@ func (c *Client) ListStreams(ctx context.Context, request api.ListStreamsRequest
 	return wire.FromStreamList(reply), err
 }
 
-// StreamEvents implements api.EventStreamer. The node sends pages ahead within
-// the flow control window, and after a failure another node continues from the last cursor.
+// StreamEvents implements api.PageStreamer.
 func (c *Client) StreamEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.EventPage, error] {
-	return wire.Prefetch(ctx, func(ctx context.Context) iter.Seq2[api.EventPage, error] {
-		return func(yield func(api.EventPage, error) bool) {
-			if err := c.streamWithRetries(ctx, request, func(page api.EventPage) bool { return yield(page, nil) }); err != nil {
-				yield(api.EventPage{}, err)
-			}
-		}
-	})
+	return pageStream[api.ReadEventsRequest, api.EventPage, *pb.EventPage]{
+		open: func(ctx context.Context, store pb.StoreClient, request api.ReadEventsRequest) (grpc.ClientStream, error) {
+			return store.SubscribeEvents(ctx, wire.ToReadEventsRequest(request))
+		},
+		newMessage: func() *pb.EventPage { return new(pb.EventPage) },
+		convert:    wire.FromEventPage, advance: (*api.ReadEventsRequest).Advance,
+	}.readPages(ctx, c, request)
 }
 
-func (c *Client) streamWithRetries(ctx context.Context, request api.ReadEventsRequest, deliver func(api.EventPage) bool) error {
-	retry := retrier{client: c, kind: readCall}
-	for {
-		session, err := c.router.acquireSession(ctx)
-		if err == nil {
-			err = session.streamEvents(ctx, request, func(page api.EventPage) bool {
-				request.After, retry = page.Cursor, retrier{client: c, kind: readCall}
-				c.router.reportActivity()
-				return deliver(page) && (!page.End || request.Wait && !request.Backward)
-			})
-		}
-		if err == nil {
-			return nil
-		}
-		if !retry.awaitRetry(ctx, session, err) {
-			return retry.finish(ctx, err)
-		}
-	}
+// StreamVersions implements api.PageStreamer.
+func (c *Client) StreamVersions(ctx context.Context, request api.ReadStreamRequest) iter.Seq2[api.StreamPage, error] {
+	return pageStream[api.ReadStreamRequest, api.StreamPage, *pb.StreamPage]{
+		open: func(ctx context.Context, store pb.StoreClient, request api.ReadStreamRequest) (grpc.ClientStream, error) {
+			return store.SubscribeStream(ctx, wire.ToReadStreamRequest(request))
+		},
+		newMessage: func() *pb.StreamPage { return new(pb.StreamPage) },
+		convert:    wire.FromStreamPage, advance: (*api.ReadStreamRequest).Advance,
+	}.readPages(ctx, c, request)
 }

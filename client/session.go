@@ -2,14 +2,12 @@ package client
 
 import (
 	"context"
-	"iter"
 	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/kolvana/realmlog/api"
-	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/internal/wire"
 )
 
@@ -50,40 +48,6 @@ func (s *session) invoke(ctx context.Context, kind callKind, method string, requ
 		return s.classifyError(err, kind)
 	}
 	return nil
-}
-
-// streamEvents returns nil once deliver has returned false.
-func (s *session) streamEvents(ctx context.Context, request api.ReadEventsRequest, deliver func(api.EventPage) bool) error {
-	ctx, cancel := s.bindContext(ctx)
-	defer cancel()
-	message := new(pb.EventPage)
-	// Receiving, decoding and consuming pages are three pipeline stages.
-	for encoded, err := range wire.Prefetch(ctx, func(ctx context.Context) iter.Seq2[wire.Encoded, error] { return s.receivePages(ctx, request) }) {
-		if message.ResetVT(); err == nil {
-			err = message.UnmarshalVTUnsafe(encoded)
-		}
-		if err != nil {
-			return s.classifyError(err, readCall)
-		}
-		if !deliver(wire.FromEventPage(message)) {
-			break
-		}
-	}
-	return nil
-}
-
-// receivePages always ends with an error.
-func (s *session) receivePages(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[wire.Encoded, error] {
-	return func(yield func(wire.Encoded, error) bool) {
-		stream, err := pb.NewStoreClient(s.node.connection).SubscribeEvents(ctx, wire.ToReadEventsRequest(request))
-		for err == nil {
-			var encoded wire.Encoded
-			if err = stream.RecvMsg(&encoded); err == nil && !yield(encoded, nil) {
-				return
-			}
-		}
-		yield(nil, err)
-	}
 }
 
 // classifyError converts the gRPC error of a call that may have reached the

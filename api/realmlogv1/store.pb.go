@@ -766,7 +766,10 @@ type ReadStreamRequest struct {
 	// Blocks a forward read until from_version exists.
 	Wait bool `protobuf:"varint,6,opt,name=wait,proto3" json:"wait,omitempty"`
 	// Blocks until the stream's realm is readable up to this position.
-	MinPosition   uint64 `protobuf:"varint,7,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	MinPosition uint64 `protobuf:"varint,7,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	// The generation of the previous page. If a resolved fork has replaced an event before
+	// from_version, or the read is backward, the call fails with failed_precondition.
+	Generation    *uint64 `protobuf:"varint,8,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,13 +853,22 @@ func (x *ReadStreamRequest) GetMinPosition() uint64 {
 	return 0
 }
 
+func (x *ReadStreamRequest) GetGeneration() uint64 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return 0
+}
+
 type StreamPage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Events      []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	LastVersion int64                  `protobuf:"zigzag64,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	Sealed      bool                   `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// Set for a stream of another realm.
-	Mirror        *MirrorStatus `protobuf:"bytes,4,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	Mirror *MirrorStatus `protobuf:"bytes,4,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	// Counts the resolved forks of a mirrored realm. It is the next request's generation.
+	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -919,6 +931,13 @@ func (x *StreamPage) GetMirror() *MirrorStatus {
 	return nil
 }
 
+func (x *StreamPage) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type ReadEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The origin to replay by position; empty means the merged order.
@@ -938,8 +957,10 @@ type ReadEventsRequest struct {
 	SinceUnixMicros *int64 `protobuf:"varint,10,opt,name=since_unix_micros,json=sinceUnixMicros,proto3,oneof" json:"since_unix_micros,omitempty"`
 	// Exclusive.
 	UntilUnixMicros *int64 `protobuf:"varint,11,opt,name=until_unix_micros,json=untilUnixMicros,proto3,oneof" json:"until_unix_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in ReadStreamRequest.
+	Generation    *uint64 `protobuf:"varint,12,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadEventsRequest) Reset() {
@@ -1049,6 +1070,13 @@ func (x *ReadEventsRequest) GetUntilUnixMicros() int64 {
 	return 0
 }
 
+func (x *ReadEventsRequest) GetGeneration() uint64 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return 0
+}
+
 // EventPage may be empty although end is false.
 type EventPage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1057,7 +1085,9 @@ type EventPage struct {
 	Cursor uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	End    bool   `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
 	// Set in the replay of one other realm.
-	Mirror        *MirrorStatus `protobuf:"bytes,4,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	Mirror *MirrorStatus `protobuf:"bytes,4,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	// As in StreamPage.
+	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1148,13 @@ func (x *EventPage) GetMirror() *MirrorStatus {
 		return x.Mirror
 	}
 	return nil
+}
+
+func (x *EventPage) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type ListStreamsRequest struct {
@@ -1935,7 +1972,7 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	" \x01(\x04R\x06cursor\x12(\n" +
 	"\x10time_unix_micros\x18\v \x01(\x03R\x0etimeUnixMicros\x12\x1f\n" +
 	"\vends_append\x18\f \x01(\bR\n" +
-	"endsAppend\"\xcd\x01\n" +
+	"endsAppend\"\x81\x02\n" +
 	"\x11ReadStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
 	"\ffrom_version\x18\x02 \x01(\x03R\vfromVersion\x12\x1a\n" +
@@ -1943,13 +1980,20 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x12\n" +
 	"\x04wait\x18\x06 \x01(\bR\x04wait\x12!\n" +
-	"\fmin_position\x18\a \x01(\x04R\vminPosition\"\xa6\x01\n" +
+	"\fmin_position\x18\a \x01(\x04R\vminPosition\x12#\n" +
+	"\n" +
+	"generation\x18\b \x01(\x04H\x00R\n" +
+	"generation\x88\x01\x01B\r\n" +
+	"\v_generation\"\xc6\x01\n" +
 	"\n" +
 	"StreamPage\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.realmlog.v1.EventR\x06events\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x12R\vlastVersion\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\bR\x06sealed\x121\n" +
-	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\"\x87\x03\n" +
+	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\"\xbb\x03\n" +
 	"\x11ReadEventsRequest\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
@@ -1962,14 +2006,21 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x05types\x18\t \x03(\tR\x05types\x12/\n" +
 	"\x11since_unix_micros\x18\n" +
 	" \x01(\x03H\x00R\x0fsinceUnixMicros\x88\x01\x01\x12/\n" +
-	"\x11until_unix_micros\x18\v \x01(\x03H\x01R\x0funtilUnixMicros\x88\x01\x01B\x14\n" +
+	"\x11until_unix_micros\x18\v \x01(\x03H\x01R\x0funtilUnixMicros\x88\x01\x01\x12#\n" +
+	"\n" +
+	"generation\x18\f \x01(\x04H\x02R\n" +
+	"generation\x88\x01\x01B\x14\n" +
 	"\x12_since_unix_microsB\x14\n" +
-	"\x12_until_unix_micros\"\x94\x01\n" +
+	"\x12_until_unix_microsB\r\n" +
+	"\v_generation\"\xb4\x01\n" +
 	"\tEventPage\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.realmlog.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\bR\x03end\x121\n" +
-	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\"n\n" +
+	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\"n\n" +
 	"\x12ListStreamsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -2150,6 +2201,7 @@ func file_realmlogv1_store_proto_init() {
 		return
 	}
 	file_realmlogv1_store_proto_msgTypes[0].OneofWrappers = []any{}
+	file_realmlogv1_store_proto_msgTypes[10].OneofWrappers = []any{}
 	file_realmlogv1_store_proto_msgTypes[12].OneofWrappers = []any{}
 	file_realmlogv1_store_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}

@@ -672,6 +672,11 @@ func (m *ReadStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Generation != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Generation))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MinPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPosition))
 		i--
@@ -757,6 +762,11 @@ func (m *StreamPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Mirror != nil {
 		size, err := m.Mirror.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -826,6 +836,11 @@ func (m *ReadEventsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Generation != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Generation))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.UntilUnixMicros != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UntilUnixMicros))
@@ -937,6 +952,11 @@ func (m *EventPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Mirror != nil {
 		size, err := m.Mirror.MarshalToSizedBufferVT(dAtA[:i])
@@ -1770,6 +1790,32 @@ func EventFromVTPool() *Event {
 	return vtprotoPool_Event.Get().(*Event)
 }
 
+var vtprotoPool_StreamPage = sync.Pool{
+	New: func() interface{} {
+		return &StreamPage{}
+	},
+}
+
+func (m *StreamPage) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Events {
+			mm.ResetVT()
+		}
+		f0 := m.Events[:0]
+		m.Reset()
+		m.Events = f0
+	}
+}
+func (m *StreamPage) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_StreamPage.Put(m)
+	}
+}
+func StreamPageFromVTPool() *StreamPage {
+	return vtprotoPool_StreamPage.Get().(*StreamPage)
+}
+
 var vtprotoPool_EventPage = sync.Pool{
 	New: func() interface{} {
 		return &EventPage{}
@@ -2066,6 +2112,9 @@ func (m *ReadStreamRequest) SizeVT() (n int) {
 	if m.MinPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPosition))
 	}
+	if m.Generation != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Generation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2091,6 +2140,9 @@ func (m *StreamPage) SizeVT() (n int) {
 	if m.Mirror != nil {
 		l = m.Mirror.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Generation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2140,6 +2192,9 @@ func (m *ReadEventsRequest) SizeVT() (n int) {
 	if m.UntilUnixMicros != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UntilUnixMicros))
 	}
+	if m.Generation != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Generation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2165,6 +2220,9 @@ func (m *EventPage) SizeVT() (n int) {
 	if m.Mirror != nil {
 		l = m.Mirror.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Generation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4162,6 +4220,26 @@ func (m *ReadStreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Generation = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4242,7 +4320,14 @@ func (m *StreamPage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Events = append(m.Events, &Event{})
+			if len(m.Events) == cap(m.Events) {
+				m.Events = append(m.Events, &Event{})
+			} else {
+				m.Events = m.Events[:len(m.Events)+1]
+				if m.Events[len(m.Events)-1] == nil {
+					m.Events[len(m.Events)-1] = &Event{}
+				}
+			}
 			if err := m.Events[len(m.Events)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4324,6 +4409,25 @@ func (m *StreamPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4640,6 +4744,26 @@ func (m *ReadEventsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UntilUnixMicros = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Generation = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4807,6 +4931,25 @@ func (m *EventPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,16 +18,18 @@ import (
 
 // eventPrinter has the flags and the output that read and replay share.
 type eventPrinter struct {
-	command     *cobra.Command
-	limit       uint64
-	minPosition uint64
-	follow      bool
-	backward    bool
-	stale       bool
+	command            *cobra.Command
+	limit              uint64
+	minPosition        uint64
+	follow             bool
+	backward           bool
+	stale              bool
+	requiredGeneration *api.Generation
 
 	printedCount uint64
 	progress     *progressLine
 	mirror       *api.MirrorStatus
+	generation   api.Generation
 }
 
 func (p *eventPrinter) addFlags(command *cobra.Command) {
@@ -37,6 +39,14 @@ func (p *eventPrinter) addFlags(command *cobra.Command) {
 	flags.Uint64Var(&p.minPosition, "min-position", 0, "wait until the realm is readable up to this position")
 	flags.BoolVarP(&p.follow, "follow", "f", false, "continue with live events until interrupted")
 	flags.BoolVar(&p.backward, "backward", false, "newest first")
+	flags.Func("generation", "`number` of resolved forks of the mirror when the start was read; fails if a later fork has replaced it (default: the current one)", func(text string) error {
+		number, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return errors.New("must be a non-negative integer")
+		}
+		p.requiredGeneration = new(api.Generation(number))
+		return nil
+	})
 	addConsistencyFlag(command, &p.stale)
 	command.MarkFlagsMutuallyExclusive("follow", "backward")
 }
@@ -54,11 +64,11 @@ func addConsistencyFlag(command *cobra.Command, stale *bool) {
 func (p *eventPrinter) selectPageLimit() int { return int(min(p.limit, api.DefaultPageEvents)) }
 
 // printPage prints the events that are within the limit and returns them.
-func (p *eventPrinter) printPage(events []api.Event, mirror *api.MirrorStatus) ([]api.Event, error) {
+func (p *eventPrinter) printPage(events []api.Event, mirror *api.MirrorStatus, generation api.Generation) ([]api.Event, error) {
 	if p.limit > 0 {
 		events = events[:min(uint64(len(events)), p.limit-p.printedCount)]
 	}
-	p.printedCount, p.mirror = p.printedCount+uint64(len(events)), mirror
+	p.printedCount, p.mirror, p.generation = p.printedCount+uint64(len(events)), mirror, generation
 	if p.progress == nil && isRegularFile(p.command.OutOrStdout()) {
 		p.progress = newProgressLine(p.command)
 	}
@@ -83,8 +93,12 @@ func (p *eventPrinter) finish(err error) error {
 		p.progress.clear()
 	}
 	if p.mirror != nil && !isJSONOutput(p.command) {
+		name := p.mirror.Realm
+		if p.generation > 0 {
+			name += fmt.Sprintf(", generation %d", p.generation)
+		}
 		fmt.Fprintf(p.command.ErrOrStderr(), "mirror of %s: position %d of %d, last contact %s\n",
-			p.mirror.Realm, p.mirror.Position, p.mirror.SourcePosition, formatLastContact(p.mirror.LastContact))
+			name, p.mirror.Position, p.mirror.SourcePosition, formatLastContact(p.mirror.LastContact))
 	}
 	if p.follow && p.command.Context().Err() != nil {
 		return nil

@@ -23,7 +23,7 @@ func newReadCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request := api.ReadStreamRequest{
 				Stream: arguments[0], From: api.Version(from), Backward: printer.backward, Limit: printer.selectPageLimit(),
-				Stale: printer.stale, Wait: printer.follow, MinPosition: api.Position(printer.minPosition),
+				Stale: printer.stale, Wait: printer.follow, MinPosition: api.Position(printer.minPosition), Generation: printer.requiredGeneration,
 			}
 			if request.Backward && !command.Flags().Changed("from") {
 				request.From = api.StreamEnd
@@ -31,7 +31,7 @@ func newReadCommand() *cobra.Command {
 			return withClient(command, extractRealm(request.Stream), func(ctx context.Context, store *client.Client) error {
 				for page, err := range api.ReadStreamPages(ctx, store, request) {
 					if err == nil {
-						_, err = printer.printPage(page.Events, page.Mirror)
+						_, err = printer.printPage(page.Events, page.Mirror, page.Generation)
 					}
 					if err != nil || printer.hasReachedLimit() {
 						return printer.finish(err)

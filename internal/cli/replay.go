@@ -27,7 +27,7 @@ func newReplayCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			request.Backward, request.Limit, request.Stale = printer.backward, printer.selectPageLimit(), printer.stale
-			request.Wait, request.MinPosition = printer.follow, api.Position(printer.minPosition)
+			request.Wait, request.MinPosition, request.Generation = printer.follow, api.Position(printer.minPosition), printer.requiredGeneration
 			return withClient(command, request.Realm, func(ctx context.Context, store *client.Client) error {
 				if !command.Flags().Changed("consumer") {
 					return printer.printReplay(api.ReplayPages(ctx, store, request), func(api.Event) {})
@@ -77,7 +77,7 @@ func (p *eventPrinter) printReplay(pages iter.Seq2[api.EventPage, error], acknow
 		if err != nil {
 			return p.finish(err)
 		}
-		printed, err := p.printPage(page.Events, page.Mirror)
+		printed, err := p.printPage(page.Events, page.Mirror, page.Generation)
 		if err != nil {
 			return p.finish(err)
 		}

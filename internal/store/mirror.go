@@ -71,7 +71,7 @@ func (s *Store) Source(realm string) (transfer.Source, error) {
 	if realm == s.config.Realm {
 		return transfer.Source{Log: s.OwnLog().EventLog()}, nil
 	}
-	archiveCount := s.machine.View().CountArchives(realm)
+	generation := s.machine.View().Generation(realm)
 	log, err := s.MirrorLog(realm)
 	if err != nil {
 		return transfer.Source{}, err
@@ -80,7 +80,7 @@ func (s *Store) Source(realm string) (transfer.Source, error) {
 	watch := s.watchers.add(watchKey{name: realm + "/", isPrefix: true})
 	return transfer.Source{Log: log.EventLog(), Limit: func() (position api.Position, changed <-chan struct{}) {
 		changed = watch.Changed()
-		if view := s.machine.View(); view.CountArchives(realm) == archiveCount {
+		if view := s.machine.View(); view.Generation(realm) == generation {
 			position, _ = view.ReadablePosition(realm)
 		}
 		return position, changed

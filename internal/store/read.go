@@ -25,6 +25,7 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 		return page, err
 	}
 	plan := readPlan{isStale: request.Stale, minPosition: request.MinPosition}
+	plan.checkGeneration = func(view *machine.View) error { return view.CheckStreamGeneration(&request) }
 	plan.realm, _ = api.SplitStream(request.Stream)
 	if request.Wait && !request.Backward {
 		plan.watchKey, plan.interval = watchKey{name: request.Stream}, recheckInterval
@@ -36,7 +37,11 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 			page, err = view.ReadStreamWithin(limited, limit.MaxBytes)
 			return readbudget.CountEventBytes(page.Events), err
 		})
-		return len(page.Events) > 0 || page.Sealed, err
+		if err != nil {
+			return false, err
+		}
+		request.Generation = new(page.Generation)
+		return len(page.Events) > 0 || page.Sealed, nil
 	})
 	return page, err
 }
@@ -47,6 +52,7 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 		return page, err
 	}
 	plan := readPlan{realm: request.Realm, isStale: request.Stale, minPosition: request.MinPosition}
+	plan.checkGeneration = func(view *machine.View) error { return view.CheckEventsGeneration(&request) }
 	if request.Wait && !request.Backward {
 		plan.watchKey, plan.interval = watchKey{name: request.Filter.StreamPrefix, isPrefix: true}, recheckInterval
 		if request.Realm != "" && !strings.HasPrefix(plan.watchKey.name, request.Realm+"/") {
@@ -67,7 +73,7 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 		if err != nil {
 			return false, err
 		}
-		request.After = page.Cursor
+		request.Advance(page)
 		return len(page.Events) > 0 || !page.End || isOverdue && page.Cursor > after, nil
 	})
 	return page, err
@@ -100,6 +106,8 @@ type readPlan struct {
 	realm       string
 	isStale     bool
 	minPosition api.Position
+	// checkGeneration, unless it is nil, ends the wait for a minPosition of a replaced history.
+	checkGeneration func(*machine.View) error
 	// A read with a non-zero interval is repeated until it is complete: after
 	// each event that watchKey selects, and once per interval.
 	watchKey watchKey
@@ -176,21 +184,20 @@ func (s *Store) waitForPosition(ctx context.Context, plan readPlan) error {
 	plan.watchKey, plan.interval = watchKey{name: plan.realm + "/", isPrefix: true}, recheckInterval
 	return s.repeatRead(ctx, plan, func(view *machine.View, _ bool) (bool, error) {
 		position, err := view.ReadablePosition(plan.realm)
+		if err == nil && plan.checkGeneration != nil {
+			err = plan.checkGeneration(view)
+		}
 		return position >= plan.minPosition, err
 	})
 }
 
 func (s *Store) repeatRead(ctx context.Context, plan readPlan, attempt readAttempt) error {
-	archiveCount := s.machine.View().CountArchives(plan.realm)
 	watch := s.watchers.add(plan.watchKey)
 	defer s.watchers.remove(watch)
 	ticker := time.NewTicker(plan.interval)
 	defer ticker.Stop()
 	for waited := time.Duration(0); ; {
 		changed, view := watch.Changed(), s.machine.View()
-		if view.CountArchives(plan.realm) != archiveCount {
-			return api.Errorf(api.CodeFailedPrecondition, "a fork of realm %q was resolved during the read; its versions and positions now refer to another history", plan.realm)
-		}
 		if isComplete, err := s.readView(ctx, view, attempt, waited > 0); isComplete || err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ func ToReadStreamRequest(request api.ReadStreamRequest) *pb.ReadStreamRequest {
 	return &pb.ReadStreamRequest{
 		Stream: request.Stream, FromVersion: int64(request.From), Backward: request.Backward,
 		Limit: int64(request.Limit), Stale: request.Stale, Wait: request.Wait, MinPosition: uint64(request.MinPosition),
+		Generation: (*uint64)(request.Generation),
 	}
 }
 
@@ -26,6 +27,7 @@ func FromReadStreamRequest(message *pb.ReadStreamRequest) api.ReadStreamRequest 
 	return api.ReadStreamRequest{
 		Stream: message.Stream, From: api.Version(message.FromVersion), Backward: message.Backward,
 		Limit: int(message.Limit), Stale: message.Stale, Wait: message.Wait, MinPosition: api.Position(message.MinPosition),
+		Generation: (*api.Generation)(message.Generation),
 	}
 }
 
@@ -34,6 +36,7 @@ func ToReadEventsRequest(request api.ReadEventsRequest) *pb.ReadEventsRequest {
 	return &pb.ReadEventsRequest{
 		Realm: request.Realm, After: uint64(request.After), Backward: request.Backward,
 		Limit: int64(request.Limit), Stale: request.Stale, Wait: request.Wait, MinPosition: uint64(request.MinPosition),
+		Generation:   (*uint64)(request.Generation),
 		StreamPrefix: request.Filter.StreamPrefix, Types: request.Filter.Types,
 		SinceUnixMicros: toTimeBound(request.Filter.Since), UntilUnixMicros: toTimeBound(request.Filter.Until),
 	}
@@ -44,6 +47,7 @@ func FromReadEventsRequest(message *pb.ReadEventsRequest) api.ReadEventsRequest 
 	return api.ReadEventsRequest{
 		Realm: message.Realm, After: api.Cursor(message.After), Backward: message.Backward,
 		Limit: int(message.Limit), Stale: message.Stale, Wait: message.Wait, MinPosition: api.Position(message.MinPosition),
+		Generation: (*api.Generation)(message.Generation),
 		Filter: api.Filter{
 			StreamPrefix: message.StreamPrefix, Types: message.Types,
 			Since: fromTimeBound(message.SinceUnixMicros), Until: fromTimeBound(message.UntilUnixMicros),
@@ -69,22 +73,34 @@ func fromTimeBound(microseconds *int64) time.Time {
 
 // EncodeStreamPage returns page as a StreamPage in wire format.
 func EncodeStreamPage(page api.StreamPage) event.Chunks {
-	return encodePage(page.Events, &pb.StreamPage{LastVersion: int64(page.LastVersion), Sealed: page.Sealed, Mirror: toMirror(page.Mirror)})
+	return encodePage(page.Events, &pb.StreamPage{
+		LastVersion: int64(page.LastVersion), Sealed: page.Sealed,
+		Generation: uint64(page.Generation), Mirror: toMirror(page.Mirror),
+	})
 }
 
 // FromStreamPage converts message and takes its payloads.
 func FromStreamPage(message *pb.StreamPage) api.StreamPage {
-	return api.StreamPage{Events: takeEvents(message.Events), LastVersion: api.Version(message.LastVersion), Sealed: message.Sealed, Mirror: fromMirror(message.Mirror)}
+	return api.StreamPage{
+		Events: takeEvents(message.Events), LastVersion: api.Version(message.LastVersion), Sealed: message.Sealed,
+		Generation: api.Generation(message.Generation), Mirror: fromMirror(message.Mirror),
+	}
 }
 
 // EncodeEventPage returns page as an EventPage in wire format.
 func EncodeEventPage(page api.EventPage) event.Chunks {
-	return encodePage(page.Events, &pb.EventPage{Cursor: uint64(page.Cursor), End: page.End, Mirror: toMirror(page.Mirror)})
+	return encodePage(page.Events, &pb.EventPage{
+		Cursor: uint64(page.Cursor), End: page.End,
+		Generation: uint64(page.Generation), Mirror: toMirror(page.Mirror),
+	})
 }
 
 // FromEventPage converts message and takes its payloads.
 func FromEventPage(message *pb.EventPage) api.EventPage {
-	return api.EventPage{Events: takeEvents(message.Events), Cursor: api.Cursor(message.Cursor), End: message.End, Mirror: fromMirror(message.Mirror)}
+	return api.EventPage{
+		Events: takeEvents(message.Events), Cursor: api.Cursor(message.Cursor), End: message.End,
+		Generation: api.Generation(message.Generation), Mirror: fromMirror(message.Mirror),
+	}
 }
 
 // encodePage relies on protobuf merging concatenated messages. The parameter summary has the fields other than events.

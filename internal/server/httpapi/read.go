@@ -30,6 +30,7 @@ func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) 
 	parameters := parseQuery(request)
 	selection := api.ReadStreamRequest{
 		Stream:      request.PathValue("name"),
+		Generation:  parameters.takeGeneration(),
 		Backward:    parameters.takeBackward(),
 		Limit:       parameters.takeLimit(),
 		Stale:       parameters.takeStale(),
@@ -50,15 +51,15 @@ func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) 
 	return writePage(request.Context(), writer, page.Events, struct {
 		LastVersion api.Version       `json:"last_version"`
 		Sealed      bool              `json:"sealed"`
+		Generation  api.Generation    `json:"generation,omitempty"`
 		Mirror      *api.MirrorStatus `json:"mirror,omitempty"`
-	}{page.LastVersion, page.Sealed, page.Mirror})
+	}{page.LastVersion, page.Sealed, page.Generation, page.Mirror})
 }
 
 func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) error {
 	parameters := parseQuery(request)
 	selection := api.ReadEventsRequest{
 		Realm:       parameters.takeText("realm"),
-		After:       api.Cursor(parameters.takeNumber("after", 0)),
 		Backward:    parameters.takeBackward(),
 		Limit:       parameters.takeLimit(),
 		Stale:       parameters.takeStale(),
@@ -70,6 +71,7 @@ func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) 
 			Until:        parameters.takeTime("until"),
 		},
 	}
+	selection.Generation, selection.After = parameters.takeAfter()
 	if acceptsEventStream(request) {
 		return h.subscribeToEvents(writer, request, parameters, selection)
 	}
@@ -79,10 +81,11 @@ func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	return writePage(request.Context(), writer, page.Events, struct {
-		Cursor api.Cursor        `json:"cursor"`
-		End    bool              `json:"end"`
-		Mirror *api.MirrorStatus `json:"mirror,omitempty"`
-	}{page.Cursor, page.End, page.Mirror})
+		Cursor     any               `json:"cursor"`
+		End        bool              `json:"end"`
+		Generation api.Generation    `json:"generation,omitempty"`
+		Mirror     *api.MirrorStatus `json:"mirror,omitempty"`
+	}{formatPageCursor(page), page.End, page.Generation, page.Mirror})
 }
 
 // chargeReads charges the pages that handle reads to the node's read budget.

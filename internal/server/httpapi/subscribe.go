@@ -8,7 +8,6 @@ import (
 	"iter"
 	"mime"
 	"net/http"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -32,12 +31,15 @@ func acceptsEventStream(request *http.Request) bool {
 	return false
 }
 
-// parseLastEventID returns fallback if request does not resume a subscription.
-func parseLastEventID(request *http.Request, parameters *query, isBackward bool, fallback int64) int64 {
+// parseLastEventID returns generation and lastID unchanged if request does not resume a subscription.
+func parseLastEventID(request *http.Request, parameters *query, isBackward bool, generation *api.Generation, lastID int64) (*api.Generation, int64) {
 	if isBackward {
 		parameters.fail("direction must be forward in a subscription")
 	}
-	return parameters.parseNumber("Last-Event-ID", request.Header.Get("Last-Event-ID"), fallback)
+	if text := request.Header.Get("Last-Event-ID"); text != "" {
+		return parameters.parseCursor("Last-Event-ID", text, new(api.Generation))
+	}
+	return generation, lastID
 }
 
 // selectProbeLimit returns 1, or an invalid limit so that the read refuses it.
@@ -50,7 +52,8 @@ func selectProbeLimit(limit int) int {
 
 // subscribeToStream reads once before it answers, so that a refusal has its HTTP status.
 func (h *handler) subscribeToStream(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadStreamRequest) error {
-	selection.From = api.Version(parseLastEventID(request, parameters, selection.Backward, int64(selection.From)-1) + 1)
+	generation, lastID := parseLastEventID(request, parameters, selection.Backward, selection.Generation, int64(selection.From)-1)
+	selection.Generation, selection.From = generation, api.Version(lastID+1)
 	probe := selection
 	probe.MinPosition, probe.Limit = 0, selectProbeLimit(selection.Limit)
 	page, err := callRead(request.Context(), parameters, h.backend.ReadStream, probe)
@@ -64,14 +67,15 @@ func (h *handler) subscribeToStream(writer http.ResponseWriter, request *http.Re
 	}
 	selection.Wait = true
 	sendPages(request.Context(), writer, service.ReadStreamPages(request.Context(), h.backend, selection),
-		func(page api.StreamPage) []api.Event { return page.Events },
+		func(page api.StreamPage) ([]api.Event, api.Generation) { return page.Events, page.Generation },
 		func(event *api.Event) uint64 { return uint64(event.Version) })
 	return nil
 }
 
 // subscribeToEvents is subscribeToStream for a replay.
 func (h *handler) subscribeToEvents(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadEventsRequest) error {
-	selection.After = api.Cursor(parseLastEventID(request, parameters, selection.Backward, int64(selection.After)))
+	generation, lastID := parseLastEventID(request, parameters, selection.Backward, selection.Generation, int64(selection.After))
+	selection.Generation, selection.After = generation, api.Cursor(lastID)
 	probe := selection
 	probe.MinPosition, probe.Limit = 0, selectProbeLimit(selection.Limit)
 	if _, err := callRead(request.Context(), parameters, h.backend.ReadEvents, probe); err != nil {
@@ -79,21 +83,22 @@ func (h *handler) subscribeToEvents(writer http.ResponseWriter, request *http.Re
 	}
 	selection.Wait = true
 	sendPages(request.Context(), writer, service.ReplayPages(request.Context(), h.backend, selection),
-		func(page api.EventPage) []api.Event { return page.Events },
+		func(page api.EventPage) ([]api.Event, api.Generation) { return page.Events, page.Generation },
 		func(event *api.Event) uint64 { return uint64(event.Cursor) })
 	return nil
 }
 
 // sendPages writes each event as a server-sent event, and a final error as one of type "error".
-func sendPages[Page any](ctx context.Context, writer http.ResponseWriter, pages iter.Seq2[Page, error], extractEvents func(Page) []api.Event, extractID func(*api.Event) uint64) {
+func sendPages[Page any](ctx context.Context, writer http.ResponseWriter, pages iter.Seq2[Page, error], extractEvents func(Page) ([]api.Event, api.Generation), extractID func(*api.Event) uint64) {
 	writer.Header().Set("Content-Type", "text/event-stream")
 	writer.Header().Set("Cache-Control", "no-store")
 	stream := &eventStream{writer: writer}
 	// This flushes the headers.
 	stream.send(func(io.Writer) error { return nil })
 	defer stream.startKeepalives(ctx)()
+	var generation api.Generation
 	encode := func(buffer []byte, event *api.Event) []byte {
-		buffer = strconv.AppendUint(append(buffer, "id: "...), extractID(event), 10)
+		buffer = appendCursor(append(buffer, "id: "...), generation, extractID(event))
 		return append(eventjson.AppendEventLine(append(buffer, "\ndata: "...), event), "\n\n"...)
 	}
 	for page, err := range pages {
@@ -101,7 +106,8 @@ func sendPages[Page any](ctx context.Context, writer http.ResponseWriter, pages 
 			body, _ := json.Marshal(errorBody{api.AsError(err, api.CodeInternal)})
 			stream.sendText(fmt.Sprintf("event: error\ndata: %s\n\n", body))
 		}
-		if err != nil || !stream.sendEvents(ctx, extractEvents(page), encode) {
+		var events []api.Event
+		if events, generation = extractEvents(page); err != nil || !stream.sendEvents(ctx, events, encode) {
 			return
 		}
 	}

@@ -31,11 +31,13 @@ func (r *readCall) serveStream() error {
 	return err
 }
 
-// sendStream sets request.From to the version after the last one sent.
+// sendStream advances request past the pages that it sends.
 func (r *readCall) sendStream(request *api.ReadStreamRequest) error {
 	for page, err := range service.ReadStreamPages(r.ctx, r.backend, *request) {
-		if err == nil && len(page.Events) > 0 {
-			request.From = page.Events[len(page.Events)-1].Version + 1
+		if err != nil {
+			return err
+		}
+		if request.Advance(page); len(page.Events) > 0 {
 			err = r.backend.AssignCursors(r.ctx, request.Stream, page.Events)
 		}
 		if err == nil {
@@ -56,6 +58,7 @@ func (r *readCall) subscribeToStream(request api.ReadStreamRequest) error {
 	} else if err != nil {
 		return err
 	}
+	request.Generation = &end.Generation
 	switch r.options.GetStream().GetRevisionOption().(type) {
 	case *streams.ReadReq_Options_StreamOptions_Revision:
 		request.From++

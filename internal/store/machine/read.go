@@ -31,6 +31,8 @@ func ResolveEventsRequest(request *api.ReadEventsRequest) (err error) {
 		}
 	} else if request.MinPosition > 0 {
 		return api.Errorf(api.CodeInvalidArgument, "min_position %d needs a realm", request.MinPosition)
+	} else if request.Generation != nil && *request.Generation > 0 {
+		return api.Errorf(api.CodeInvalidArgument, "generation %d needs a realm", *request.Generation)
 	}
 	if err := validatePrefix("stream_prefix", request.Filter.StreamPrefix); err != nil {
 		return err
@@ -95,6 +97,9 @@ func (v *View) ReadStreamWithin(request api.ReadStreamRequest, maxBytes int) (ap
 	stream := request.Stream
 	realm, _ := api.SplitStream(stream)
 	found, err := v.openSource(realm)
+	if err == nil {
+		err = v.CheckStreamGeneration(&request)
+	}
 	if err != nil {
 		return page, err
 	}
@@ -103,6 +108,7 @@ func (v *View) ReadStreamWithin(request api.ReadStreamRequest, maxBytes int) (ap
 		request.Stream = replaceRealm(stream, found.name, found.realm)
 		page, err = found.log.ReadStreamWithin(request, limit, maxBytes)
 	}
+	page.Generation = v.Generation(realm)
 	if err == nil && page.LastVersion == api.NoStream && (!request.Wait || request.Backward) {
 		err = api.Errorf(api.CodeNotFound, "stream %q has no events", stream)
 	}
@@ -123,11 +129,16 @@ func (v *View) ReadEventsWithin(request api.ReadEventsRequest, maxBytes int) (ap
 		return v.readMerged(&request, maxBytes)
 	}
 	found, err := v.openSource(request.Realm)
+	if err == nil {
+		err = v.CheckEventsGeneration(&request)
+	}
 	if err != nil {
 		return api.EventPage{}, err
 	}
 	request.Filter.StreamPrefix = replaceRealm(request.Filter.StreamPrefix, found.name, found.realm)
-	return replayRealm(&found, &request, maxBytes)
+	page, err := replayRealm(&found, &request, maxBytes)
+	page.Generation = v.Generation(request.Realm)
+	return page, err
 }
 
 // window is the cursors that a replay has yet to examine: above after, up to last.

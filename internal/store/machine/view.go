@@ -66,14 +66,6 @@ func (v *View) Origin(realm string) (Origin, bool) {
 	return Origin{Realm: realm}, false
 }
 
-// CountArchives returns the count of resolved forks of realm.
-func (v *View) CountArchives(realm string) uint64 {
-	if index := v.state.findHistory(realm); index >= 0 {
-		return v.state.histories[index].Number
-	}
-	return 0
-}
-
 // Manifest returns the manifest of the view.
 func (v *View) Manifest() (Manifest, error) {
 	ownMark, ownErr := v.machine.own.MarkAt(v.state.ownEnd)

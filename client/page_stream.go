@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/wire"
+)
+
+type pageMessage interface {
+	ResetVT()
+	UnmarshalVTUnsafe(encoded []byte) error
+}
+
+// pageStream is a server-streaming read. The node sends pages ahead within the flow control
+// window. After a failure another node continues behind the last page, in that page's generation.
+type pageStream[Request, Page any, Message pageMessage] struct {
+	open       func(context.Context, pb.StoreClient, Request) (grpc.ClientStream, error)
+	newMessage func() Message
+	convert    func(Message) Page
+	advance    func(*Request, Page) (hasMore bool)
+}
+
+func (p pageStream[Request, Page, Message]) readPages(ctx context.Context, c *Client, request Request) iter.Seq2[Page, error] {
+	return wire.Prefetch(ctx, func(ctx context.Context) iter.Seq2[Page, error] {
+		return func(yield func(Page, error) bool) {
+			if err := p.deliverWithRetries(ctx, c, request, func(page Page) bool { return yield(page, nil) }); err != nil {
+				var noPage Page
+				yield(noPage, err)
+			}
+		}
+	})
+}
+
+func (p pageStream[Request, Page, Message]) deliverWithRetries(ctx context.Context, c *Client, request Request, deliver func(Page) bool) error {
+	retry := retrier{client: c, kind: readCall}
+	for {
+		session, err := c.router.acquireSession(ctx)
+		if err == nil {
+			err = p.deliverPages(ctx, session, request, func(page Page) bool {
+				hasMore := p.advance(&request, page)
+				retry = retrier{client: c, kind: readCall}
+				c.router.reportActivity()
+				return deliver(page) && hasMore
+			})
+		}
+		if err == nil {
+			return nil
+		}
+		if !retry.awaitRetry(ctx, session, err) {
+			return retry.finish(ctx, err)
+		}
+	}
+}
+
+// deliverPages returns nil once deliver has returned false.
+func (p pageStream[Request, Page, Message]) deliverPages(ctx context.Context, s *session, request Request, deliver func(Page) bool) error {
+	ctx, cancel := s.bindContext(ctx)
+	defer cancel()
+	message := p.newMessage()
+	// Receiving, decoding and consuming pages are three pipeline stages.
+	for encoded, err := range wire.Prefetch(ctx, func(ctx context.Context) iter.Seq2[wire.Encoded, error] { return p.receivePages(ctx, s, request) }) {
+		if message.ResetVT(); err == nil {
+			err = message.UnmarshalVTUnsafe(encoded)
+		}
+		if err != nil {
+			return s.classifyError(err, readCall)
+		}
+		if !deliver(p.convert(message)) {
+			break
+		}
+	}
+	return nil
+}
+
+// receivePages always ends with an error.
+func (p pageStream[Request, Page, Message]) receivePages(ctx context.Context, s *session, request Request) iter.Seq2[wire.Encoded, error] {
+	return func(yield func(wire.Encoded, error) bool) {
+		stream, err := p.open(ctx, pb.NewStoreClient(s.node.connection), request)
+		for err == nil {
+			var encoded wire.Encoded
+			if err = stream.RecvMsg(&encoded); err == nil && !yield(encoded, nil) {
+				return
+			}
+		}
+		yield(nil, err)
+	}
+}
