@@ -120,8 +120,9 @@ func getItem[T any](q *query, describe describer[T], request api.GetRequest) (T,
 		return item, err
 	}
 	// A transient error is returned, so that the client continues on another node.
-	for page := (api.StreamPage{LastVersion: api.NoStream}); !page.Sealed; {
-		if page, err = q.config.Store.ReadStream(q.ctx, api.ReadStreamRequest{Stream: openStream, From: page.LastVersion + 1, Limit: 1, Wait: true}); err != nil {
+	next := api.ReadStreamRequest{Stream: openStream, Limit: 1, Wait: true}
+	for page := (api.StreamPage{}); !page.Sealed; next.From, next.Generation = page.LastVersion+1, new(page.Generation) {
+		if page, err = q.config.Store.ReadStream(q.ctx, next); err != nil {
 			return item, err
 		}
 	}

@@ -269,9 +269,10 @@ type Message struct {
 
 // StreamImported names the last event of another realm's Stream that has taken effect here.
 type StreamImported struct {
-	Stream  string      `json:"stream"`
-	Version api.Version `json:"version"`
-	Time    time.Time   `json:"time"`
+	Stream     string         `json:"stream"`
+	Version    api.Version    `json:"version"`
+	Time       time.Time      `json:"time"`
+	Generation api.Generation `json:"generation,omitempty"`
 }
 
 // MirrorsDeclared is the data of RelayedStream.

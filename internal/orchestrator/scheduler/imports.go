@@ -52,29 +52,46 @@ func (s *Scheduler) importOrigin(key model.Key, origin string) (importsJobs bool
 }
 
 // readUnimported returns the next events of another realm's stream.
-func (s *Scheduler) readUnimported(stream string) ([]api.Event, error) {
-	var from api.Version
+func (s *Scheduler) readUnimported(stream string) (api.StreamPage, error) {
+	request := api.ReadStreamRequest{Stream: stream, Limit: maxImportEvents}
 	if imported, found := s.state.Imports[stream]; found {
-		last, _, err := s.environment.Reader.ReadEvent(stream, imported.Version)
-		if err != nil {
-			return nil, err
+		_, current, err := s.readImportCursor(stream, imported.Version)
+		if current == nil {
+			return api.StreamPage{}, err
 		}
-		// A later event in an imported version means that the origin was restored
-		// from a backup. Imports are idempotent, so the stream is read again.
-		if !last.Time.After(imported.Time) {
-			from = imported.Version + 1
+		// Imports are idempotent, so another history is read from its start.
+		if !isOtherHistory(*current, imported) {
+			request.From, request.Generation = imported.Version+1, &current.Generation
 		}
 	}
-	page, err := s.environment.Reader.ReadPage(api.ReadStreamRequest{Stream: stream, From: from, Limit: maxImportEvents})
-	return page.Events, err
+	return s.environment.Reader.ReadPage(request)
 }
 
-func newImportCursor(event api.Event) model.StreamImported {
-	return model.StreamImported{Stream: event.Stream, Version: event.Version, Time: event.Time}
+// readImportCursor returns the last event of stream with at most the given version, and its cursor, or else nil.
+func (s *Scheduler) readImportCursor(stream string, version api.Version) (api.Event, *model.StreamImported, error) {
+	page, err := s.environment.Reader.ReadPage(api.ReadStreamRequest{Stream: stream, From: version, Backward: true, Limit: 1})
+	if len(page.Events) == 0 {
+		return api.Event{}, nil, err
+	}
+	return page.Events[0], new(newImportCursor(page.Events[0], page.Generation)), nil
+}
+
+// isOtherHistory reports whether current, whose version is at most that of imported, shows that the
+// origin has lost the imported event. Times are compared too, because a restore of this realm resets generations.
+func isOtherHistory(current, imported model.StreamImported) bool {
+	if current.Version == imported.Version {
+		return !current.Time.Equal(imported.Time)
+	}
+	return current.Generation != imported.Generation || current.Time.After(imported.Time)
+}
+
+func newImportCursor(event api.Event, generation api.Generation) model.StreamImported {
+	return model.StreamImported{Stream: event.Stream, Version: event.Version, Time: event.Time, Generation: generation}
 }
 
 // importEvents records the effects of events and the cursor in one append.
-func (s *Scheduler) importEvents(key model.Key, events []api.Event, importEvent func(*model.Batch, api.Event) error) error {
+func (s *Scheduler) importEvents(key model.Key, page api.StreamPage, importEvent func(*model.Batch, api.Event) error) error {
+	events := page.Events
 	if len(events) == 0 {
 		return nil
 	}
@@ -84,7 +101,7 @@ func (s *Scheduler) importEvents(key model.Key, events []api.Event, importEvent 
 		if err := importEvent(batch, events[0]); err != nil {
 			return err
 		}
-		cursor = newImportCursor(events[0])
+		cursor = newImportCursor(events[0], page.Generation)
 	}
 	batch.Add(model.InboxStream(s.state.Realm), api.AnyVersion, model.TypeStreamImported, cursor)
 	return nil
@@ -156,11 +173,14 @@ func (s *Scheduler) importJobs(key model.Key, origin string) (changesJobs bool, 
 	if !s.isTrusted(origin) {
 		return false, nil
 	}
-	catalog, found, err := s.environment.Reader.ReadEvent(model.CatalogStream(origin), api.StreamEnd)
-	cursor, imported := newImportCursor(catalog), s.state.Imports[catalog.Stream]
-	isMirrorBehind := cursor.Version < imported.Version && !cursor.Time.After(imported.Time)
-	if !found || isMirrorBehind || s.comparedCatalogs[origin] == cursor {
+	catalog, latest, err := s.readImportCursor(model.CatalogStream(origin), api.StreamEnd)
+	if latest == nil {
 		return false, err
+	}
+	cursor, imported := *latest, s.state.Imports[catalog.Stream]
+	isMirrorBehind := cursor.Version < imported.Version && !isOtherHistory(cursor, imported)
+	if isMirrorBehind || s.comparedCatalogs[origin] == cursor {
+		return false, nil
 	}
 	changes, err := s.listJobChanges(origin, catalog)
 	if err != nil {
