@@ -106,6 +106,15 @@ A fix changes the random sequence, so a seed that passes with it proves little: 
 pass. Each fix was therefore also enabled in the middle of the unchanged run, 20 s into the second phase (the fsync, for
 one boot). All 32 seeds fail without that and pass with it.
 
+`TestMajorityProgressesBesideAFaultyMinority` concentrates such faults. With independent faults per link, it failed 4
+of 2,000 seeds before these fixes and none of 30,000 after them. With a bridge topology in every seed, it failed 13 of
+1,000 before and 2 of 10,000 after:
+
+- A stalled disk granted PreVotes but no votes, so campaigns began too early and then waited 15 s. It now grants neither.
+- Of seven nodes, two that needed an 8 s disk took turns as leader. Nodes that reach both sides now campaign first.
+
+With both, none of 16,000 seeds fails. Probes alone took a flapping link for a partition, so a heartbeat response now also counts as contact.
+
 Options not chosen:
 
 - Let an unconfirmed node serve its mirrors. It does not know the current fences, and it would still refuse its clients.

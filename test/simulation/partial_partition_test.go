@@ -149,3 +149,23 @@ func TestCandidatesThatWaitForASlowDiskDoNotDeposeEachOther(t *testing.T) {
 		r.waitUntil(time.Minute, "a leader is confirmed", func() bool { return r.realm.FindLeader() != nil })
 	})
 }
+
+func TestFullDiskGrantsNoPreVote(t *testing.T) {
+	r, a, b, c, d, _ := foundFiveNodes(t)
+	term := a.Status().Term
+	c.RefuseWrites()
+	r.commit(a)
+	simulation.CutPower(a, b)
+	r.RunFor(time.Minute)
+	require.Equal(t, term, d.Status().Term)
+}
+
+func TestNodeThatReachesBothSidesCampaignsFirst(t *testing.T) {
+	r, a, b, c, d, e := foundFiveNodes(t)
+	r.cutLinks(b, c)
+	r.cutLinks(c, d)
+	r.RunFor(10 * time.Second)
+	a.Kill()
+	r.commit(e)
+	require.Equal(t, e.Name, e.Status().Leader)
+}

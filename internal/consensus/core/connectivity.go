@@ -80,8 +80,8 @@ func (c *Core) reachesMissingVoter(other *peer) bool {
 	}
 	return slices.ContainsFunc(c.peers, func(missing *peer) bool {
 		// The delay gives the peers time to notice a voter that is simply down.
-		return c.now-missing.lastAnswer > 2*contactTimeout && slices.Contains(c.state.Membership.Voters(), missing.name) &&
-			!slices.Contains(other.answer.Unreachable, missing.name)
+		return c.now-max(missing.lastAnswer, missing.lastHeartbeatResponse) > 2*contactTimeout &&
+			slices.Contains(c.state.Membership.Voters(), missing.name) && !slices.Contains(other.answer.Unreachable, missing.name)
 	})
 }
 

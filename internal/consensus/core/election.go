@@ -104,6 +104,10 @@ func (c *Core) scheduleCampaign(suspect uint64) {
 			rank++
 		}
 	}
+	if slices.ContainsFunc(c.peers, c.reachesMissingVoter) {
+		// In a partial partition, the nodes that reach both sides campaign first.
+		rank += len(c.log.membership.Members)
+	}
 	// Even the first candidate waits, so that the others have forgotten the leader too.
 	slot := c.config.ElectionTimeout / 25
 	c.election.deadline = c.now + slot/3 + time.Duration(rank)*slot + c.drawDuration(slot/4)
@@ -114,7 +118,7 @@ func (c *Core) scheduleCampaign(suspect uint64) {
 func (c *Core) postponeCampaign() {
 	latencies := []time.Duration{c.estimateSyncLatency()}
 	for _, name := range c.log.membership.Voters() {
-		if voter := c.findPeer(name); voter != nil && c.isReachable(name) && voter.canPersistVote() {
+		if voter := c.findPeer(name); voter != nil && c.isReachable(name) && canPersistVote(voter.flags) {
 			latencies = append(latencies, voter.answer.SyncLatency)
 		}
 	}
@@ -129,8 +133,8 @@ func (c *Core) postponeCampaign() {
 	c.election.deadline = c.election.voteDeadline + c.config.ElectionTimeout/2 + c.drawDuration(c.config.ElectionTimeout/2)
 }
 
-func (p *peer) canPersistVote() bool {
-	return !p.flags.Has(wire.FlagDiskFull) && !p.flags.Has(wire.FlagDiskStalled)
+func canPersistVote(flags wire.Flags) bool {
+	return !flags.Has(wire.FlagDiskFull) && !flags.Has(wire.FlagDiskStalled)
 }
 
 // awaitsOtherCandidate reports whether this node has voted for a node other than candidate, which may still win.
@@ -149,7 +153,7 @@ func (c *Core) restartElectionTimer(previous raft.StateType) {
 
 // receiveVoteRequest makes a damaged node abstain: its rejection carries wire.FlagDamaged.
 func (c *Core) receiveVoteRequest(candidate *peer, request *raftpb.Message) {
-	if request.GetType() == raftpb.MsgPreVote && c.awaitsOtherCandidate(candidate) {
+	if request.GetType() == raftpb.MsgPreVote && (c.awaitsOtherCandidate(candidate) || !canPersistVote(c.computeFlags())) {
 		return
 	}
 	if !c.isDamaged() {

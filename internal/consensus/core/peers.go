@@ -38,6 +38,8 @@ type peer struct {
 	answer       *wire.Answer
 	answerHeader wire.Header
 	lastAnswer   time.Duration
+	// lastHeartbeatResponse shows a round trip on a flapping link, which the less frequent probes can miss.
+	lastHeartbeatResponse time.Duration
 	// lastPresent is the time of its last answer without wire.FlagImpaired.
 	lastPresent time.Duration
 	// lastLogChange is when its answers last showed a new boot, a new last index or the end of a silence.

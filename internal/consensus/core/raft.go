@@ -148,6 +148,9 @@ func (c *Core) receiveRaft(sender *peer, header wire.Header, message *raftpb.Mes
 		c.receiveVote(sender.name, header, message)
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		c.receiveFromLeader(message)
+	case raftpb.MsgHeartbeatResp:
+		sender.lastHeartbeatResponse = c.now
+		c.stepRaft(message)
 	case raftpb.MsgTimeoutNow:
 		if c.canCampaign() {
 			c.stepRaft(message)

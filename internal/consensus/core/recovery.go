@@ -161,7 +161,7 @@ func (c *Core) canObtainVote(name string) bool {
 	if voter == nil {
 		return name == c.config.Node && !c.isDamaged()
 	}
-	return c.isReachable(name) && !voter.flags.Has(wire.FlagDamaged) && voter.canPersistVote() &&
+	return c.isReachable(name) && !voter.flags.Has(wire.FlagDamaged) && canPersistVote(voter.flags) &&
 		c.state.Membership.HasMajority(func(other string) bool { return !slices.Contains(voter.answer.Unreachable, other) })
 }
 
