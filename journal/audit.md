@@ -52,9 +52,17 @@ An event log keeps the readable pages, with zeroes for the rest, so only the aff
 replaced, not repaired in place: Linux reads a page before it changes a part of it, so that write fails too. The WAL is
 discarded whole, because zeroes at its end would pass for a torn write. This ran on the simulated disk only.
 
+## A valid want was refused
+
+Seed 399752100 got `failed_precondition` for a want. Its site mirrored the owner through headquarters and also accepted a
+direct link from it. All its nodes were killed before they had saved that contact, so they took the owner for relayed and
+looked for their name in its declared mirrors. The owner declared only relayed realms. The same check fails wants with
+remote inputs. A realm now declares all its mirrors, so a permanent answer rests on the log and not on a node's contacts.
+The refusal remains possible until that event has been mirrored once.
+
 ## Results
 
-No violation by the product was found, and reading the optimized paths found no defect. The host had 32 cores and a load
+The other runs found no violation, and reading the optimized paths found no defect. The host had 32 cores and a load
 average of 20 to 320. The first three runs had TLS, every interface and every fault class.
 
 | Seed | Nodes | Faults for | Faults | Acknowledged events |

@@ -199,3 +199,16 @@ func TestRequestNeedsRealmsThatMirrorEachOther(t *testing.T) {
 		site.build("other/a/1")
 	})
 }
+
+// A node knows of an accepted link only from an earlier contact, which a crash or an empty disk can erase.
+func TestRequestIsAcceptedByANodeThatDoesNotKnowOfTheDirectLink(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		other := startRealm(t, "other")
+		other.applyJobs(newJob("a/{n}"))
+		other.startWorker("w", 1)
+		other.mirrorRealm(site, true, nil)
+		site.mirrorRealm(other, false, nil)
+		advanceTime(time.Second)
+		site.build("other/a/1")
+	})
+}

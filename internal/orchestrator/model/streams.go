@@ -73,7 +73,7 @@ func InboxStream(realm string) string { return KindScheduler.Stream(realm, "inbo
 // InvalidationStream returns the stream that announces the tainted instances of realm to other realms.
 func InvalidationStream(realm string) string { return KindScheduler.Stream(realm, "invalidations") }
 
-// RelayedStream returns the stream whose last event lists the realms that realm mirrors without a direct link.
+// RelayedStream returns the stream whose last event lists the realms that realm mirrors, for those that read it through a relay.
 func RelayedStream(realm string) string { return KindScheduler.Stream(realm, "relayed") }
 
 // GeneratedIDPrefix starts every ID that the scheduler generates, and no ID from a client.

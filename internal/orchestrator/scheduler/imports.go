@@ -20,7 +20,7 @@ func (s *Scheduler) planImports() (changesJobs bool) {
 		s.nextPoll = 0
 		return true
 	}
-	s.attemptStep(relayedKey, s.declareRelayedMirrors)
+	s.attemptStep(relayedKey, s.declareMirrors)
 	for _, origin := range s.topology.Mirrored {
 		key := model.Key{Kind: model.KindOutbox, Name: origin}
 		decisionCount, _ := s.attemptStep(key, func() error {
@@ -224,12 +224,13 @@ func (s *Scheduler) listJobChanges(origin string, catalogEvent api.Event) (map[s
 	return changes, err
 }
 
-// declareRelayedMirrors lets realms without a direct link to this one see that their requests are read.
-func (s *Scheduler) declareRelayedMirrors() error {
+// declareMirrors lets realms without a direct link to this one see that their requests are read.
+// It lists linked realms too, because a node of theirs may have lost its record of the link.
+func (s *Scheduler) declareMirrors() error {
 	stream := model.RelayedStream(s.state.Realm)
 	declared, _, err := model.ReadLatest[model.MirrorsDeclared](s.environment.Reader, stream, model.TypeMirrorsDeclared)
-	if err == nil && len(s.state.Jobs) > 0 && !slices.Equal(declared.Realms, s.topology.Relayed) {
-		s.addDecision(relayedKey).Add(stream, api.AnyVersion, model.TypeMirrorsDeclared, model.MirrorsDeclared{Realms: s.topology.Relayed})
+	if err == nil && len(s.state.Jobs) > 0 && !slices.Equal(declared.Realms, s.topology.Mirrored) {
+		s.addDecision(relayedKey).Add(stream, api.AnyVersion, model.TypeMirrorsDeclared, model.MirrorsDeclared{Realms: s.topology.Mirrored})
 	}
 	return err
 }
