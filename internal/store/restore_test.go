@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
 
@@ -113,4 +114,30 @@ func TestEventsSurviveTheLossOfAllRaftState(t *testing.T) {
 	incarnation, err := target.restoreBackup(survivor.takeBackup(api.BackupRequest{Realm: "hq", Stale: true}))
 	require.NoError(t, err)
 	require.EqualValues(t, 701, incarnation.ParentPosition)
+}
+
+func TestFenceKeepsTheGenerationAndAnUnknownGenerationIsRefused(t *testing.T) {
+	t.Parallel()
+	node := startRealm(t, nil).nodes[0]
+	mirrorOrigin(machinetest.NewRealm(t, "site", 10), node)
+	// The call waits for a watermark that only shipping would commit.
+	ctx, cancel := context.WithCancel(t.Context())
+	awaitFence := startCall(t, func() (api.Code, error) {
+		_, err := node.FenceMirror(ctx, api.FenceRequest{Realm: "site"})
+		return api.CodeOf(err), nil
+	})
+	waitUntil(t, "the fence is applied", func() bool {
+		origin, _ := node.machine.View().Origin("site")
+		return len(origin.Fences) == 1
+	})
+	cancel()
+	awaitFence()
+	readCode := func(realm string, generation api.Generation) api.Code {
+		_, err := node.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: realm, After: 5, Generation: &generation, Stale: true})
+		return api.CodeOf(err)
+	}
+	require.Empty(t, readCode("site", 0))
+	require.Equal(t, api.CodeUnavailable, readCode("site", 1), "another node may be ahead")
+	require.Equal(t, api.CodeFailedPrecondition, readCode("hq", 1))
+	require.Equal(t, api.CodeInvalidArgument, readCode("", 1))
 }
