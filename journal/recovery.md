@@ -68,5 +68,6 @@ the epochs, the scripted tests are the evidence, not the seed count.
 `TestLeaderIsReplacedThroughALearner` failed in 5 of 960 runs on a loaded host. A removal was acknowledged at its commit.
 If the removed node and the leader both stopped before the others learned the commit index, two survivors still counted
 four voters and could not elect. A removal now ends once the probes of a majority of the remaining voters report the new
-membership, which takes up to about a second. 1,920 further runs passed. A node that is asked to remove itself gets no such
-probes and still answers at once, so the same window remains there.
+membership, which takes up to about a second. 1,920 further runs passed. Two windows remained: a probe reports what is in memory,
+which a power loss takes, and a node that removes itself gets no probes. The requester now reads each voter's durable
+membership from the answers to its own probes. `TestAnyRemainingMajorityElectsAfterAnAcknowledgedRemoval` covers both.

@@ -56,11 +56,37 @@ func TestElectionDoesNotNeedARemovedNode(t *testing.T) {
 	r.realm.Intercept = func(_, to *simulation.Node, message wire.Message, _ func()) bool {
 		return to != removed && to != nodes[0] && (message.Control != nil || message.Raft.GetCommit() > commitIndex)
 	}
-	require.Empty(t, r.changeMembership(wire.OperationRemove, removed))
+	removal := startFuture(nodes[0], func(c *core.Core) *core.Future {
+		return c.ChangeMembership(wire.OperationRemove, api.Member{Name: removed.Name})
+	})
+	r.waitUntil(recoveryTimeout, "the leader commits the removal", func() bool { return len(nodes[0].Status().Members) == 3 })
+	require.False(t, simulation.IsResolved(removal))
 	simulation.CutPower(survivors...)
 	r.RunFor(2 * time.Second)
 	simulation.CutPower(nodes...)
 	r.realm.Intercept = nil
 	simulation.StartNodes(nodes[1:]...)
 	r.waitUntilServing(survivors...)
+}
+
+func TestAnyRemainingMajorityElectsAfterAnAcknowledgedRemoval(t *testing.T) {
+	for name, requesterIndex := range map[string]int{"through the leader": 0, "through the removed node": 3} {
+		t.Run(name, func(t *testing.T) {
+			r := newRealmTest(t, *simulation.FirstSeed)
+			nodes := r.foundRealm(4)
+			survivors := nodes[1:3]
+			for _, node := range survivors {
+				// The survivors know of the commit for more than one probe interval before it is on their disks.
+				node.SyncLatency = 3 * time.Second
+			}
+			require.NoError(t, r.awaitFuture(nodes[requesterIndex], func(c *core.Core) *core.Future {
+				return c.ChangeMembership(wire.OperationRemove, api.Member{Name: nodes[3].Name})
+			}))
+			simulation.CutPower(nodes...)
+			for _, node := range survivors {
+				node.Repair()
+			}
+			r.waitUntilServing(survivors...)
+		})
+	}
 }

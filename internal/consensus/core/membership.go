@@ -58,18 +58,18 @@ func (c *Core) learnMembership(membership wire.Membership) {
 }
 
 // finishMembershipChanges ends a removal only once a majority of the remaining
-// voters knows that it is committed. The operator stops the removed node next,
+// voters has durably recorded its commit. The operator stops the removed node next,
 // and voters that do not know would still count it toward their majority.
-// A node that removes itself gets no further probes, so it cannot wait.
 func (c *Core) finishMembershipChanges() {
 	current := c.state.Membership
-	_, isMember := current.Find(c.config.Node)
 	knowsCurrent := func(name string) bool {
-		voter := c.findPeer(name)
-		return name == c.config.Node || voter != nil && voter.membershipIndex >= current.Index
+		if voter := c.findPeer(name); voter != nil {
+			return voter.answer != nil && voter.answer.DurableMembershipIndex >= current.Index
+		}
+		return name == c.config.Node && c.writer.durableState.Membership.Index >= current.Index
 	}
 	c.finishRequests(func(pending *request) (bool, *api.Error) {
-		mustWait := pending.Operation == wire.OperationRemove && isMember && !current.HasMajority(knowsCurrent)
+		mustWait := pending.Operation == wire.OperationRemove && !current.HasMajority(knowsCurrent)
 		return isChangeDone(current, pending.Request) && !mustWait, nil
 	})
 }

@@ -24,8 +24,6 @@ type peer struct {
 	member          *wire.Member
 	address         string
 	reportedAddress string
-	// membershipIndex is that of the newest membership that the peer has reported.
-	membershipIndex uint64
 	// foreign means that it has another realm ID.
 	foreign bool
 	// refused means that it has refused a connection since its last message.

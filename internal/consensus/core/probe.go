@@ -50,8 +50,6 @@ func (c *Core) receiveProbe(sender *peer, header wire.Header, probe *wire.Probe)
 		c.resolveAddress(sender)
 	}
 	c.answerProbe(sender, probe)
-	sender.membershipIndex = probe.MembershipIndex
-	c.finishMembershipChanges()
 	// The answer precedes this probe, so the exchange ends after one round.
 	answerIsOutdated := sender.answer == nil || sender.answer.Nonce != probe.Nonce ||
 		sender.answerHeader.RealmID != header.RealmID || c.hasClockStepped(sender, probe.WallMicros)
@@ -66,7 +64,7 @@ func (c *Core) answerProbe(prober *peer, probe *wire.Probe) {
 		ProbeNonce: probe.Nonce, ProbeSentAt: probe.SentAt, Nonce: c.recovery.nonce, WallMicros: c.clock.wall.UnixMicro(),
 		RegisteredEpoch: durable.Epochs.Get(prober.id), Witnessed: prober.witnessed, Term: c.term(),
 		LastIndex: c.log.lastIndex(), LastTerm: c.log.termAt(c.log.lastIndex()), SyncLatency: c.estimateSyncLatency(),
-		Unreachable: c.listUnreachableVoters(),
+		Unreachable: c.listUnreachableVoters(), DurableMembershipIndex: durable.Membership.Index,
 	}
 	if c.applier.install != nil {
 		answer.InstallIndex = c.applier.install.Index
@@ -126,6 +124,7 @@ func (c *Core) receiveAnswer(sender *peer, header wire.Header, answer *wire.Answ
 		if answer.Membership != nil {
 			c.learnMembership(*answer.Membership)
 		}
+		c.finishMembershipChanges()
 	}
 	c.advanceRecovery()
 	c.advanceFounding(false)

@@ -151,6 +151,7 @@ func (c *Core) FinishWrite() {
 	if record.State != nil {
 		w.durableState = record.State
 		c.answerDeferredProbes()
+		c.finishMembershipChanges()
 		c.advanceRecovery()
 		c.advanceFounding(false)
 	}

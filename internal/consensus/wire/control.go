@@ -49,6 +49,8 @@ type Answer struct {
 	SyncLatency  time.Duration `json:"sync_latency"`
 	// Unreachable has the names of the voters that the node does not reach.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// DurableMembershipIndex is the index of the newest membership on the node's disk.
+	DurableMembershipIndex uint64 `json:"durable_membership_index"`
 	// Membership is present if it is newer than the prober's.
 	Membership *Membership `json:"membership,omitempty"`
 	// Prepared and ConfiguredNames are set by a node without a realm: the realm
