@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -15,10 +16,28 @@ import (
 	"github.com/kolvana/realmlog/test/harness"
 )
 
+// Process IDs are reused, so these scripts identify a process by its ID and start time.
+const (
+	printIdentitiesScript = `for pid in $(cat "$TEST_DIRECTORY/a.pids"); do cut -d ' ' -f 1,22 /proc/$pid/stat 2> /dev/null || true; done`
+	saveIdentitiesScript  = printIdentitiesScript + ` > "$TEST_DIRECTORY/identities"`
+	listSurvivorsScript   = printIdentitiesScript + ` | { grep -Fxf "$TEST_DIRECTORY/identities" || [ $? = 1 ]; }`
+)
+
+// saveProcessTree waits for the first attempt of replacedJobScript, and requires that listSurvivorsScript finds all its processes.
+func (b *buildClient) saveProcessTree() buildtest.ProcessTree {
+	tree := buildtest.AwaitProcessTree(b.t, b.directory, "a")
+	command := exec.CommandContext(b.t.Context(), "sh", "-ec", saveIdentitiesScript+"\n"+listSurvivorsScript)
+	command.Env = append(command.Environ(), "TEST_DIRECTORY="+b.directory)
+	survivors, err := command.Output()
+	require.NoError(b.t, err)
+	require.Equal(b.t, len(tree), strings.Count(string(survivors), "\n"))
+	return tree
+}
+
 // replacedJobScript never ends in its first attempt. A later attempt lists the first one's surviving processes.
 const replacedJobScript = `
 if [ "$REALMLOG_ATTEMPT" != 1 ]; then
-	for pid in $(cat "$TEST_DIRECTORY/a.pids"); do [ ! -e /proc/$pid ] || echo $pid; done > "$REALMLOG_OUTPUT"
+	` + listSurvivorsScript + ` > "$REALMLOG_OUTPUT"
 	exit 0
 fi` + buildtest.ProcessTreeScript + "wait"
 
@@ -36,7 +55,7 @@ func TestJobOfAFailedWorkerDiesBeforeItsReplacementStarts(t *testing.T) {
 			hq := connectBuilds(t, local, "hq")
 			hq.applyScript(replacedJobScript)
 			hq.wantItem("a")
-			buildtest.AwaitProcessTree(t, hq.directory, "a")
+			hq.saveProcessTree()
 			failedWorker := hq.readRuns()[0].Worker
 			fault.inject(local, failedWorker)
 			hq.awaitWant("a", api.WantSatisfied)
@@ -95,7 +114,7 @@ func TestRunsOfADestroyedWorkerEndAcrossFailovers(t *testing.T) {
 	hq := connectBuilds(t, local, "hq")
 	hq.applyScript(replacedJobScript)
 	hq.wantItem("a")
-	tree := buildtest.AwaitProcessTree(t, hq.directory, "a")
+	tree := hq.saveProcessTree()
 	local.Kill("hq-worker-1")
 	tree.AwaitExit(t)
 	hq.wantItem("never-started")

@@ -59,6 +59,26 @@ func TestEveryNodeForwardsToEveryRealmAndRefusesWithoutARoute(t *testing.T) {
 	}
 }
 
+// appendDuringLinkFault appends while the uplink of site-01 loses one direction, and then cuts and heals it.
+func appendDuringLinkFault(t *testing.T, local *harness.Fleet, site api.Store, request api.StreamAppend, lostDirection linkproxy.Direction) error {
+	local.SetLink("site-01", linkproxy.Settings{State: linkproxy.StateBlackhole, Direction: lostDirection})
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := site.Append(t.Context(), request)
+		outcome <- err
+	}()
+	if lostDirection == linkproxy.DirectionDownload {
+		for _, node := range local.ListNodeNames("hq") {
+			local.WaitForStatus(node, func(status api.Status) bool { return status.Position >= 2 || len(outcome) > 0 })
+		}
+		local.Cut("site-01")
+	}
+	err := <-outcome
+	local.Cut("site-01")
+	local.Heal("site-01")
+	return err
+}
+
 func TestForwardedAppendInFlightAtACutIsUnknownAndItsRetryStoresItOnce(t *testing.T) {
 	t.Parallel()
 	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 3, HQNodes: 3}})
@@ -68,20 +88,19 @@ func TestForwardedAppendInFlightAtACutIsUnknownAndItsRetryStoresItOnce(t *testin
 			sender = "site-01-2"
 			waitForLinkState(local, sender, "hq", true)
 		}
-		site, request, outcome := newSingleAttemptClient(t, local, sender), newNumberedAppend("hq/inbox", index), make(chan error, 1)
-		local.SetLink("site-01", linkproxy.Settings{State: linkproxy.StateBlackhole, Direction: lostDirection})
-		go func() {
-			_, err := site.Append(t.Context(), request)
-			outcome <- err
-		}()
-		if arrives {
-			local.WaitForPosition("hq", "hq", 2)
-			local.Cut("site-01")
+		site, request := newSingleAttemptClient(t, local, sender), newNumberedAppend("hq/inbox", index)
+		err := appendDuringLinkFault(t, local, site, request, lostDirection)
+		// While the site retires a duplicate link, an append can be refused before it is in flight.
+		for attempt := 1; attempt < 5 && api.CodeOf(err) == api.CodeOwnerUnreachable; attempt++ {
+			require.EqualValues(t, index+1, local.FetchStatus(local.WaitForLeader("hq").Name).Position, "a refused append was stored")
+			harness.WaitUntil(t, func(ctx context.Context) error {
+				_, err := site.Append(ctx, api.StreamAppend{Stream: request.Stream, ExpectedVersion: api.AnyVersion})
+				return err
+			})
+			err = appendDuringLinkFault(t, local, site, request, lostDirection)
 		}
-		require.Equal(t, api.CodeOutcomeUnknown, api.CodeOf(<-outcome))
+		require.Equal(t, api.CodeOutcomeUnknown, api.CodeOf(err), "%v", err)
 
-		local.Cut("site-01")
-		local.Heal("site-01")
 		var results []api.AppendResult
 		harness.WaitUntil(t, func(ctx context.Context) (err error) {
 			results, err = site.Append(ctx, request)
