@@ -118,6 +118,7 @@ func (e *execution) produceResult(ctx context.Context, files workspace, position
 	var outcome model.RunOutcome
 	switch {
 	case (err != nil || exit.Killed || exit.Status.Signaled() || exit.LaunchError != "") && e.stopping.Err() != nil:
+		e.announceStop()
 		outcome = model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonWorkerStopped, Message: "worker " + e.Name + " was stopped"}
 	case err != nil:
 		outcome = model.NewRunFailure(model.ReasonLaunchFailed, "%v", err)

@@ -68,6 +68,7 @@ type worker struct {
 	slots *semaphore.Weighted
 	// stopping is done once jobs are to be killed, and reporting shutdownTimeout later.
 	stopping, reporting context.Context
+	stopAnnouncement    sync.Once
 
 	executions sync.WaitGroup
 	// revokers has a context.CancelFunc for each run ID.
@@ -96,13 +97,21 @@ func Run(ctx context.Context, config Config) error {
 	stop(w.serveAssignments(stopping))
 	defer time.AfterFunc(shutdownTimeout, stopReporting).Stop()
 	if w.realm != "" {
-		_, _ = w.appendWorkerEvent(reporting, model.TypeWorkerStopped, model.WorkerProcess{Nonce: w.nonce})
+		w.announceStop()
 	}
 	w.executions.Wait()
 	if ctx.Err() != nil {
 		return nil
 	}
 	return context.Cause(stopping)
+}
+
+// announceStop appends WorkerStopped once. It precedes the return of any run,
+// which the scheduler would otherwise assign to this worker again.
+func (w *worker) announceStop() {
+	w.stopAnnouncement.Do(func() {
+		_, _ = w.appendWorkerEvent(w.reporting, model.TypeWorkerStopped, model.WorkerProcess{Nonce: w.nonce})
+	})
 }
 
 func (w *worker) startSupervisor() error {
