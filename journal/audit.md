@@ -58,7 +58,10 @@ Seed 399752100 got `failed_precondition` for a want. Its site mirrored the owner
 direct link from it. All its nodes were killed before they had saved that contact, so they took the owner for relayed and
 looked for their name in its declared mirrors. The owner declared only relayed realms. The same check fails wants with
 remote inputs. A realm now declares all its mirrors, so a permanent answer rests on the log and not on a node's contacts.
-The refusal remains possible until that event has been mirrored once.
+
+That fixed one case of the class. In seed 283704149 an uplink failed 1 ms before the owner's first declaration, and the
+cut-off site refused its wants. The absence of an event in a mirror proves nothing, so only a declaration that omits the
+requester now causes a refusal. The price: a want for a relayed realm that has no jobs stays pending.
 
 ## Results
 

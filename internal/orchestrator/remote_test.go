@@ -189,6 +189,7 @@ func TestRequestNeedsRealmsThatMirrorEachOther(t *testing.T) {
 		site.applyJobs(newJob("b/{n}", "@other/a/{n}"))
 		require.Contains(t, site.awaitWant(site.createWant("site/b/1"), api.WantFailed).Message, `"other"`)
 
+		other.mirrorRealm(startRealm(t, "relay"), true, nil)
 		site.mirrorRealm(other, false, nil)
 		advanceTime(time.Second)
 		requireRefusal(t, site.CreateWant, api.CreateWantRequest{Partition: "other/a/1"}, api.CodeFailedPrecondition, `does not mirror realm "site"`)
@@ -210,5 +211,20 @@ func TestRequestIsAcceptedByANodeThatDoesNotKnowOfTheDirectLink(t *testing.T) {
 		site.mirrorRealm(other, false, nil)
 		advanceTime(time.Second)
 		site.build("other/a/1")
+	})
+}
+
+func TestRequestIsAcceptedBeforeTheOwnersDeclarationIsMirrored(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		var isUp atomic.Bool
+		other := startRealm(t, "other")
+		other.applyJobs(newJob("a/{n}"))
+		other.startWorker("w", 1)
+		other.mirrorRealm(site, false, &isUp)
+		site.mirrorRealm(other, false, &isUp)
+		advanceTime(time.Second)
+		want := site.createWant("other/a/1")
+		isUp.Store(true)
+		site.awaitWant(want, api.WantSatisfied)
 	})
 }

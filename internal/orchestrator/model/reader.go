@@ -160,7 +160,8 @@ func NewTopology(status api.Status) Topology {
 	return topology
 }
 
-// CheckDelivery returns CodeUnknownRealm or CodeFailedPrecondition unless the realms local and owner mirror each other.
+// CheckDelivery returns CodeUnknownRealm or CodeFailedPrecondition if the realms local and owner do not mirror each other.
+// A missing declaration proves nothing, because the mirror of owner may be stale.
 func (t Topology) CheckDelivery(reader Reader, local, owner string) error {
 	if owner != local && !slices.Contains(t.Mirrored, owner) {
 		return api.Errorf(api.CodeUnknownRealm, "realm %q does not mirror realm %q", local, owner)
@@ -168,9 +169,9 @@ func (t Topology) CheckDelivery(reader Reader, local, owner string) error {
 	if !slices.Contains(t.Relayed, owner) {
 		return nil
 	}
-	declared, _, err := ReadLatest[MirrorsDeclared](reader, RelayedStream(owner), TypeMirrorsDeclared)
-	if err == nil && !slices.Contains(declared.Realms, local) {
-		return api.Errorf(api.CodeFailedPrecondition, "realm %q has no jobs or does not mirror realm %q, so it would never act on the request", owner, local)
+	declared, lastVersion, err := ReadLatest[MirrorsDeclared](reader, RelayedStream(owner), TypeMirrorsDeclared)
+	if err == nil && lastVersion != api.NoStream && !slices.Contains(declared.Realms, local) {
+		return api.Errorf(api.CodeFailedPrecondition, "realm %q does not mirror realm %q, so it would never act on the request", owner, local)
 	}
 	return err
 }
