@@ -75,6 +75,9 @@ average of 20 to 320. The first three runs had TLS, every interface and every fa
 | 46791823, race detector | 6 | 90 s | 69 | 14,381 |
 | 1125555210, TLS; members, disks, outages, partitions and links | 10 | 170 s | 135 | 85,584 |
 | 4101334631; members, kills, outages and links | 11 | 170 s | 236 | 121,644 |
+| 3860964241, all classes | 15 | 120 s | 184 | 188,261 |
+| 399752100, after the first fix | 15 | 120 s | 166 | 470,973 |
+| 283704149, after the second fix | 15 | 120 s | 196 | 219,922 |
 
 On two cores with the race detector, the new short plan passed with only one successful KurrentDB append, because its
 commands saturated the host. Its rate now follows the count of cores, which gave 12 and 14.
