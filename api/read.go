@@ -10,6 +10,11 @@ import "time"
 // forward and everything before its start is in the prefix that both histories share.
 type Generation uint64
 
+// FoundingID is the random ID that `realmlog init` or `realmlog restore` gave the realm
+// that answers a read. Positions, versions, cursors and generations can belong to other
+// events after either command, so a request with another ID gets CodeFailedPrecondition.
+type FoundingID string
+
 // ReadStreamRequest selects one page of a stream.
 type ReadStreamRequest struct {
 	Stream string
@@ -29,6 +34,8 @@ type ReadStreamRequest struct {
 	MinPosition Position
 	// Generation is that of the page from which From was derived. Nil accepts any.
 	Generation *Generation
+	// FoundingID is that of the same page. Nil or empty accepts any.
+	FoundingID *FoundingID
 }
 
 // StreamEnd is a version past the end of every stream.
@@ -41,6 +48,8 @@ type StreamPage struct {
 	Sealed      bool
 	// Generation is the next request's Generation.
 	Generation Generation
+	// FoundingID is the next request's FoundingID.
+	FoundingID FoundingID
 	// Mirror says how current the page is. It is nil for the local realm.
 	Mirror *MirrorStatus
 }
@@ -64,6 +73,8 @@ type ReadEventsRequest struct {
 	MinPosition Position
 	// Generation is that of the page from which After was taken. Nil accepts any.
 	Generation *Generation
+	// FoundingID is that of the same page. Nil or empty accepts any.
+	FoundingID *FoundingID
 }
 
 // Filter restricts a replay. The zero value matches every event.
@@ -83,6 +94,8 @@ type EventPage struct {
 	Cursor Cursor
 	// Generation is the next request's Generation.
 	Generation Generation
+	// FoundingID is the next request's FoundingID.
+	FoundingID FoundingID
 	// End is true if no further event matched at the time of the read.
 	End bool
 	// Mirror is set in the replay of one remote realm.

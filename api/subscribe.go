@@ -44,13 +44,13 @@ func ReplayEvents(ctx context.Context, store Store, request ReadEventsRequest) i
 
 // ReplayPages yields consecutive pages, which may be empty. It ends at the head
 // or with the first error; with request.Wait it behaves like SubscribeEvents.
-// Each page requires the Generation of the previous one.
+// Each page requires the Generation and FoundingID of the previous one.
 func ReplayPages(ctx context.Context, store Store, request ReadEventsRequest) iter.Seq2[EventPage, error] {
 	reader := pageReader[ReadEventsRequest, EventPage]{
 		follows: request.Wait && !request.Backward, advance: (*ReadEventsRequest).Advance,
 		read: func(request ReadEventsRequest) (EventPage, error) {
-			if request.Generation == nil && request.Realm != "" && request.After > 0 {
-				// The generation of After must be known before a wait, which a reconnect can interrupt.
+			if request.FoundingID == nil && request.After > 0 {
+				// The generation and founding ID of After must be known before a wait, which a reconnect can interrupt.
 				request.Wait = false
 			}
 			return store.ReadEvents(ctx, request)
@@ -64,7 +64,7 @@ func ReplayPages(ctx context.Context, store Store, request ReadEventsRequest) it
 
 // Advance moves the request past page and reports whether another page can follow.
 func (r *ReadEventsRequest) Advance(page EventPage) bool {
-	r.After, r.Generation = page.Cursor, new(page.Generation)
+	r.After, r.Generation, r.FoundingID = page.Cursor, new(page.Generation), new(page.FoundingID)
 	return !page.End || r.Wait && !r.Backward
 }
 
@@ -83,7 +83,7 @@ func ReadStreamEvents(ctx context.Context, store Store, request ReadStreamReques
 
 // ReadStreamPages yields consecutive pages of a stream. It ends at the stream's
 // end or with the first error; with request.Wait it behaves like SubscribeStream.
-// Each page requires the Generation of the previous one.
+// Each page requires the Generation and FoundingID of the previous one.
 func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest) iter.Seq2[StreamPage, error] {
 	reader := pageReader[ReadStreamRequest, StreamPage]{
 		follows: request.Wait && !request.Backward, advance: (*ReadStreamRequest).Advance,
@@ -91,10 +91,10 @@ func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest
 		readsFirstPage: true,
 	}
 	reader.read = func(request ReadStreamRequest) (StreamPage, error) {
-		if request.Generation != nil || request.From == 0 || !reader.follows {
+		if request.FoundingID != nil || request.From == 0 || !reader.follows {
 			return store.ReadStream(ctx, request)
 		}
-		// The generation of From must be known before a wait, as in ReplayPages.
+		// The generation and founding ID of From must be known before a wait, as in ReplayPages.
 		request.Wait = false
 		if page, err := store.ReadStream(ctx, request); CodeOf(err) != CodeNotFound {
 			return page, err
@@ -110,7 +110,7 @@ func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest
 
 // Advance moves the request past page and reports whether another page can follow.
 func (r *ReadStreamRequest) Advance(page StreamPage) bool {
-	r.Generation = new(page.Generation)
+	r.Generation, r.FoundingID = new(page.Generation), new(page.FoundingID)
 	if len(page.Events) == 0 {
 		return r.Wait && !r.Backward && !page.Sealed
 	}

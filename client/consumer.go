@@ -133,7 +133,7 @@ func (c *Consumer) verifyHistory(ctx context.Context) error {
 		if event := page.Events[0]; event.Cursor != c.saved.Cursor || !event.Time.Equal(c.saved.EventTime) {
 			break
 		}
-		c.request.Generation = new(page.Generation)
+		c.request.Generation, c.request.FoundingID = new(page.Generation), new(page.FoundingID)
 		return nil
 	}
 	return api.Errorf(api.CodeFailedPrecondition, "cursor %d in %q belongs to another history, which a restore or `realmlog fork resolve` has replaced; "+

@@ -19,8 +19,19 @@ without a generation. Its first read now does not wait, and returns an empty pag
 The scheduler recognized another history only by a *later* commit time at or below its saved version. With earlier times
 it skipped the other realm's requests until their versions passed the old one. It now saves the generation too.
 
-Not solved: a subscription that stays open across a restore of the realm to which it is connected. Counting restores as
-generations would turn merged cursors into strings, and two restores of one backup would have the same count.
+## A restore of the connected realm
+
+A subscription that stayed open across `restore` or `init` of its own realm resumed at its old cursor in the new history.
+
+| Option | Outcome |
+| --- | --- |
+| Count restores as generations | Rejected. Merged cursors would become strings, and two restores of one backup, or two `init`s, would have the same count. |
+| Compare the last event's commit time after a reconnect, as consumers do | Rejected. A subscription at the head has no last event, and unary calls reconnect without the iterator's knowledge. |
+| Continue in the shared prefix, by the lineage | Not built. It holds for the realm's own log only: merged cursors and mirror generations are assigned anew. |
+| Pass the consensus group's random ID beside the generation | Chosen. Both commands draw a new one, it is in memory, and `Advance` passes it on. No durable format changes. |
+
+The cost is that a reader that lost nothing fails too. For a worker that is useful: it exits and registers again.
+Not solved: HTTP cursors and `Last-Event-ID` are plain integers and cannot hold the ID.
 
 ## Hot streams through the Go client
 

@@ -769,7 +769,10 @@ type ReadStreamRequest struct {
 	MinPosition uint64 `protobuf:"varint,7,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
 	// The generation of the previous page. If a resolved fork has replaced an event before
 	// from_version, or the read is backward, the call fails with failed_precondition.
-	Generation    *uint64 `protobuf:"varint,8,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	Generation *uint64 `protobuf:"varint,8,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	// The founding_id of the previous page. If the answering realm has been restored or
+	// founded again since, the call fails with failed_precondition.
+	FoundingId    *string `protobuf:"bytes,9,opt,name=founding_id,json=foundingId,proto3,oneof" json:"founding_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +863,13 @@ func (x *ReadStreamRequest) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *ReadStreamRequest) GetFoundingId() string {
+	if x != nil && x.FoundingId != nil {
+		return *x.FoundingId
+	}
+	return ""
+}
+
 type StreamPage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Events      []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -868,7 +878,9 @@ type StreamPage struct {
 	// Set for a stream of another realm.
 	Mirror *MirrorStatus `protobuf:"bytes,4,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// Counts the resolved forks of a mirrored realm. It is the next request's generation.
-	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Changes when the answering realm is restored or founded again. It is the next request's founding_id.
+	FoundingId    string `protobuf:"bytes,6,opt,name=founding_id,json=foundingId,proto3" json:"founding_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -938,6 +950,13 @@ func (x *StreamPage) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *StreamPage) GetFoundingId() string {
+	if x != nil {
+		return x.FoundingId
+	}
+	return ""
+}
+
 type ReadEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The origin to replay by position; empty means the merged order.
@@ -958,7 +977,9 @@ type ReadEventsRequest struct {
 	// Exclusive.
 	UntilUnixMicros *int64 `protobuf:"varint,11,opt,name=until_unix_micros,json=untilUnixMicros,proto3,oneof" json:"until_unix_micros,omitempty"`
 	// As in ReadStreamRequest.
-	Generation    *uint64 `protobuf:"varint,12,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	Generation *uint64 `protobuf:"varint,12,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	// As in ReadStreamRequest.
+	FoundingId    *string `protobuf:"bytes,13,opt,name=founding_id,json=foundingId,proto3,oneof" json:"founding_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1098,13 @@ func (x *ReadEventsRequest) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *ReadEventsRequest) GetFoundingId() string {
+	if x != nil && x.FoundingId != nil {
+		return *x.FoundingId
+	}
+	return ""
+}
+
 // EventPage may be empty although end is false.
 type EventPage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1087,7 +1115,9 @@ type EventPage struct {
 	// Set in the replay of one other realm.
 	Mirror *MirrorStatus `protobuf:"bytes,4,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// As in StreamPage.
-	Generation    uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// As in StreamPage.
+	FoundingId    string `protobuf:"bytes,6,opt,name=founding_id,json=foundingId,proto3" json:"founding_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1185,13 @@ func (x *EventPage) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *EventPage) GetFoundingId() string {
+	if x != nil {
+		return x.FoundingId
+	}
+	return ""
 }
 
 type ListStreamsRequest struct {
@@ -1972,7 +2009,7 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	" \x01(\x04R\x06cursor\x12(\n" +
 	"\x10time_unix_micros\x18\v \x01(\x03R\x0etimeUnixMicros\x12\x1f\n" +
 	"\vends_append\x18\f \x01(\bR\n" +
-	"endsAppend\"\x81\x02\n" +
+	"endsAppend\"\xb7\x02\n" +
 	"\x11ReadStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
 	"\ffrom_version\x18\x02 \x01(\x03R\vfromVersion\x12\x1a\n" +
@@ -1983,8 +2020,11 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\fmin_position\x18\a \x01(\x04R\vminPosition\x12#\n" +
 	"\n" +
 	"generation\x18\b \x01(\x04H\x00R\n" +
-	"generation\x88\x01\x01B\r\n" +
-	"\v_generation\"\xc6\x01\n" +
+	"generation\x88\x01\x01\x12$\n" +
+	"\vfounding_id\x18\t \x01(\tH\x01R\n" +
+	"foundingId\x88\x01\x01B\r\n" +
+	"\v_generationB\x0e\n" +
+	"\f_founding_id\"\xe7\x01\n" +
 	"\n" +
 	"StreamPage\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.realmlog.v1.EventR\x06events\x12!\n" +
@@ -1993,7 +2033,9 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"\xbb\x03\n" +
+	"generation\x12\x1f\n" +
+	"\vfounding_id\x18\x06 \x01(\tR\n" +
+	"foundingId\"\xf1\x03\n" +
 	"\x11ReadEventsRequest\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
@@ -2009,10 +2051,13 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x11until_unix_micros\x18\v \x01(\x03H\x01R\x0funtilUnixMicros\x88\x01\x01\x12#\n" +
 	"\n" +
 	"generation\x18\f \x01(\x04H\x02R\n" +
-	"generation\x88\x01\x01B\x14\n" +
+	"generation\x88\x01\x01\x12$\n" +
+	"\vfounding_id\x18\r \x01(\tH\x03R\n" +
+	"foundingId\x88\x01\x01B\x14\n" +
 	"\x12_since_unix_microsB\x14\n" +
 	"\x12_until_unix_microsB\r\n" +
-	"\v_generation\"\xb4\x01\n" +
+	"\v_generationB\x0e\n" +
+	"\f_founding_id\"\xd5\x01\n" +
 	"\tEventPage\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.realmlog.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x10\n" +
@@ -2020,7 +2065,9 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"n\n" +
+	"generation\x12\x1f\n" +
+	"\vfounding_id\x18\x06 \x01(\tR\n" +
+	"foundingId\"n\n" +
 	"\x12ListStreamsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +

@@ -24,7 +24,7 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 	if err := machine.ResolveStreamRequest(&request); err != nil {
 		return page, err
 	}
-	plan := readPlan{isStale: request.Stale, minPosition: request.MinPosition}
+	plan := readPlan{isStale: request.Stale, minPosition: request.MinPosition, foundingID: request.FoundingID}
 	plan.checkGeneration = func(view *machine.View) error { return view.CheckStreamGeneration(&request) }
 	plan.realm, _ = api.SplitStream(request.Stream)
 	if request.Wait && !request.Backward {
@@ -40,6 +40,7 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 		if err != nil {
 			return false, err
 		}
+		page.FoundingID = s.getFoundingID()
 		request.Generation = new(page.Generation)
 		return len(page.Events) > 0 || page.Sealed, nil
 	})
@@ -51,7 +52,7 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 	if err := machine.ResolveEventsRequest(&request); err != nil {
 		return page, err
 	}
-	plan := readPlan{realm: request.Realm, isStale: request.Stale, minPosition: request.MinPosition}
+	plan := readPlan{realm: request.Realm, isStale: request.Stale, minPosition: request.MinPosition, foundingID: request.FoundingID}
 	plan.checkGeneration = func(view *machine.View) error { return view.CheckEventsGeneration(&request) }
 	if request.Wait && !request.Backward {
 		plan.watchKey, plan.interval = watchKey{name: request.Filter.StreamPrefix, isPrefix: true}, recheckInterval
@@ -73,6 +74,7 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 		if err != nil {
 			return false, err
 		}
+		page.FoundingID = s.getFoundingID()
 		request.Advance(page)
 		return len(page.Events) > 0 || !page.End || isOverdue && page.Cursor > after, nil
 	})
@@ -106,6 +108,7 @@ type readPlan struct {
 	realm       string
 	isStale     bool
 	minPosition api.Position
+	foundingID  *api.FoundingID
 	// checkGeneration, unless it is nil, ends the wait for a minPosition of a replaced history.
 	checkGeneration func(*machine.View) error
 	// A read with a non-zero interval is repeated until it is complete: after
@@ -128,6 +131,9 @@ func (s *Store) runRead(ctx context.Context, plan readPlan, attempt readAttempt)
 		readbudget.PaceLivePage(ctx)
 	}
 	err := s.admitRead(ctx, plan.isStale)
+	if err == nil {
+		err = s.checkFoundingID(plan.foundingID)
+	}
 	if err == nil && plan.minPosition > 0 {
 		err = s.waitForPosition(ctx, plan)
 	}
@@ -161,6 +167,31 @@ func (s *Store) admitRead(ctx context.Context, isStale bool) error {
 		return s.newNoDataError()
 	}
 	return nil
+}
+
+// getFoundingID returns the ID of the consensus group, which never changes in a process once it is set.
+func (s *Store) getFoundingID() api.FoundingID {
+	if cached := s.foundingID.Load(); cached != nil {
+		return *cached
+	}
+	id := api.FoundingID(s.consensus.Status().RealmID)
+	if id != "" {
+		s.foundingID.Store(&id)
+	}
+	return id
+}
+
+// checkFoundingID returns an error unless required is nil, empty or the ID of this realm.
+func (s *Store) checkFoundingID(required *api.FoundingID) error {
+	switch current := s.getFoundingID(); {
+	case current == "":
+		return s.newNoDataError()
+	case required == nil || *required == "" || *required == current:
+		return nil
+	default:
+		return api.Errorf(api.CodeFailedPrecondition, "the realm of node %s was restored or founded again during this read (founding ID %q, expected %.80q); "+
+			"events already read may be lost and their versions, positions and cursors reused, so read again from the start", s.config.Node, current, *required)
+	}
 }
 
 func (s *Store) newNoDataError() error {

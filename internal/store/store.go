@@ -72,6 +72,8 @@ type Store struct {
 	// foundingMutex allows one Init or Restore at a time.
 	foundingMutex sync.Mutex
 	verifyMutex   sync.Mutex
+	// foundingID is cached, so that reads do not take the consensus mutex for it.
+	foundingID atomic.Pointer[api.FoundingID]
 }
 
 // Open locks config.Directory, recovers its state and registers the peer protocols.

@@ -138,7 +138,8 @@ func TestWaitingReadsReturnTheAwaitedEvent(t *testing.T) {
 
 	page, err := reader.readEvents(api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: "hq/absent"}, Wait: true})
 	require.NoError(t, err)
-	require.Equal(t, api.EventPage{Cursor: 13, End: true}, page, "a filtered wait reports its progress")
+	require.NotEmpty(t, page.FoundingID)
+	require.Equal(t, api.EventPage{Cursor: 13, End: true, FoundingID: page.FoundingID}, page, "a filtered wait reports its progress")
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	_, err = reader.ReadEvents(ctx, api.ReadEventsRequest{After: page.Cursor, Wait: true})

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -18,7 +19,7 @@ func ToReadStreamRequest(request api.ReadStreamRequest) *pb.ReadStreamRequest {
 	return &pb.ReadStreamRequest{
 		Stream: request.Stream, FromVersion: int64(request.From), Backward: request.Backward,
 		Limit: int64(request.Limit), Stale: request.Stale, Wait: request.Wait, MinPosition: uint64(request.MinPosition),
-		Generation: (*uint64)(request.Generation),
+		Generation: (*uint64)(request.Generation), FoundingId: (*string)(request.FoundingID),
 	}
 }
 
@@ -27,7 +28,7 @@ func FromReadStreamRequest(message *pb.ReadStreamRequest) api.ReadStreamRequest 
 	return api.ReadStreamRequest{
 		Stream: message.Stream, From: api.Version(message.FromVersion), Backward: message.Backward,
 		Limit: int(message.Limit), Stale: message.Stale, Wait: message.Wait, MinPosition: api.Position(message.MinPosition),
-		Generation: (*api.Generation)(message.Generation),
+		Generation: (*api.Generation)(message.Generation), FoundingID: (*api.FoundingID)(message.FoundingId),
 	}
 }
 
@@ -36,7 +37,7 @@ func ToReadEventsRequest(request api.ReadEventsRequest) *pb.ReadEventsRequest {
 	return &pb.ReadEventsRequest{
 		Realm: request.Realm, After: uint64(request.After), Backward: request.Backward,
 		Limit: int64(request.Limit), Stale: request.Stale, Wait: request.Wait, MinPosition: uint64(request.MinPosition),
-		Generation:   (*uint64)(request.Generation),
+		Generation: (*uint64)(request.Generation), FoundingId: (*string)(request.FoundingID),
 		StreamPrefix: request.Filter.StreamPrefix, Types: request.Filter.Types,
 		SinceUnixMicros: toTimeBound(request.Filter.Since), UntilUnixMicros: toTimeBound(request.Filter.Until),
 	}
@@ -47,7 +48,7 @@ func FromReadEventsRequest(message *pb.ReadEventsRequest) api.ReadEventsRequest 
 	return api.ReadEventsRequest{
 		Realm: message.Realm, After: api.Cursor(message.After), Backward: message.Backward,
 		Limit: int(message.Limit), Stale: message.Stale, Wait: message.Wait, MinPosition: api.Position(message.MinPosition),
-		Generation: (*api.Generation)(message.Generation),
+		Generation: (*api.Generation)(message.Generation), FoundingID: (*api.FoundingID)(message.FoundingId),
 		Filter: api.Filter{
 			StreamPrefix: message.StreamPrefix, Types: message.Types,
 			Since: fromTimeBound(message.SinceUnixMicros), Until: fromTimeBound(message.UntilUnixMicros),
@@ -75,7 +76,7 @@ func fromTimeBound(microseconds *int64) time.Time {
 func EncodeStreamPage(page api.StreamPage) event.Chunks {
 	return encodePage(page.Events, &pb.StreamPage{
 		LastVersion: int64(page.LastVersion), Sealed: page.Sealed,
-		Generation: uint64(page.Generation), Mirror: toMirror(page.Mirror),
+		Generation: uint64(page.Generation), FoundingId: string(page.FoundingID), Mirror: toMirror(page.Mirror),
 	})
 }
 
@@ -83,7 +84,7 @@ func EncodeStreamPage(page api.StreamPage) event.Chunks {
 func FromStreamPage(message *pb.StreamPage) api.StreamPage {
 	return api.StreamPage{
 		Events: takeEvents(message.Events), LastVersion: api.Version(message.LastVersion), Sealed: message.Sealed,
-		Generation: api.Generation(message.Generation), Mirror: fromMirror(message.Mirror),
+		Generation: api.Generation(message.Generation), FoundingID: cloneFoundingID(message.FoundingId), Mirror: fromMirror(message.Mirror),
 	}
 }
 
@@ -91,7 +92,7 @@ func FromStreamPage(message *pb.StreamPage) api.StreamPage {
 func EncodeEventPage(page api.EventPage) event.Chunks {
 	return encodePage(page.Events, &pb.EventPage{
 		Cursor: uint64(page.Cursor), End: page.End,
-		Generation: uint64(page.Generation), Mirror: toMirror(page.Mirror),
+		Generation: uint64(page.Generation), FoundingId: string(page.FoundingID), Mirror: toMirror(page.Mirror),
 	})
 }
 
@@ -99,9 +100,12 @@ func EncodeEventPage(page api.EventPage) event.Chunks {
 func FromEventPage(message *pb.EventPage) api.EventPage {
 	return api.EventPage{
 		Events: takeEvents(message.Events), Cursor: api.Cursor(message.Cursor), End: message.End,
-		Generation: api.Generation(message.Generation), Mirror: fromMirror(message.Mirror),
+		Generation: api.Generation(message.Generation), FoundingID: cloneFoundingID(message.FoundingId), Mirror: fromMirror(message.Mirror),
 	}
 }
+
+// cloneFoundingID keeps the next request from retaining the buffer of a decoded page.
+func cloneFoundingID(id string) api.FoundingID { return api.FoundingID(strings.Clone(id)) }
 
 // encodePage relies on protobuf merging concatenated messages. The parameter summary has the fields other than events.
 func encodePage(events []api.Event, summary fastMarshaler) event.Chunks {

@@ -23,23 +23,24 @@ const (
 	sharedEventCount, forkedEventCount = 3, 8
 )
 
+func (f restoreFleet) appendRange(first, count int) {
+	store := f.NewClient("site-01")
+	for index := range count {
+		_, err := store.Append(f.t.Context(), newNumberedAppend(forkedStream, first+index))
+		require.NoError(f.t, err)
+	}
+}
+
 // forkSite leaves headquarters with an unresolved fork of the site.
 func (f restoreFleet) forkSite() {
-	appendRange := func(first, count int) {
-		store := f.NewClient("site-01")
-		for index := range count {
-			_, err := store.Append(f.t.Context(), newNumberedAppend(forkedStream, first+index))
-			require.NoError(f.t, err)
-		}
-	}
 	path := filepath.Join(f.t.TempDir(), "site.backup")
-	appendRange(0, sharedEventCount)
+	f.appendRange(0, sharedEventCount)
 	f.requireSuccess("site-01", "backup", path)
-	appendRange(100, forkedEventCount-sharedEventCount)
+	f.appendRange(100, forkedEventCount-sharedEventCount)
 	f.WaitForMirror("hq", "site-01")
 	f.replaceAllDisks("site-01")
 	f.requireSuccess("site-01", "restore", path, "--yes")
-	appendRange(200, forkedEventCount-sharedEventCount)
+	f.appendRange(200, forkedEventCount-sharedEventCount)
 	f.WaitForStatus("hq-1", reportsFork)
 }
 
