@@ -1,0 +1,110 @@
+package store
+
+import (
+	"archive/zip"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+var newFixturePath = flag.String("new-fixture", "", "zip file in which to store a realm in the current formats")
+
+const replayFileName = "replay.txt"
+
+// The fixtures are never regenerated: a change of format adds another one with -new-fixture.
+func TestStoredRealmOfEveryFormatVersionOpensWithAllEvents(t *testing.T) {
+	if *newFixturePath != "" {
+		writeFixture(t, *newFixturePath)
+	}
+	paths, err := fs.Glob(os.DirFS("."), "testdata/version*.zip")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, fixturePath := range paths {
+		fixture, err := zip.OpenReader(fixturePath)
+		require.NoError(t, err)
+		defer fixture.Close()
+		expected, err := fs.ReadFile(fixture, replayFileName)
+		require.NoError(t, err)
+		realm := startEmptyRealm(t, nil)
+		for _, node := range realm.nodes {
+			require.NoError(t, node.shutDown())
+		}
+		for _, node := range realm.nodes {
+			node.disk = extractDisk(t, &fixture.Reader, node.name)
+			node.start()
+		}
+		for _, node := range realm.nodes {
+			require.Equal(t, string(expected), string(formatMergedReplay(node)), fixturePath)
+			require.True(t, node.appendEvent("hq/first", "first").Duplicate)
+		}
+		require.EqualValues(t, 1, realm.nodes[0].appendEvent("hq/first", "second").LastVersion)
+	}
+}
+
+func formatMergedReplay(node *testNode) (text []byte) {
+	for _, event := range node.replay(api.ReadEventsRequest{}) {
+		text = fmt.Appendf(text, "%d %d %s %d %s %s %d %q %q\n", event.Cursor, event.Position,
+			event.Stream, event.Version, event.ID, event.Type, event.Time.UnixMicro(), event.Data, event.Metadata)
+	}
+	return text
+}
+
+func extractDisk(t *testing.T, fixture *zip.Reader, nodeName string) *vfs.Memory {
+	disk := vfs.NewMemory()
+	for _, file := range fixture.File {
+		if name, found := strings.CutPrefix(file.Name, nodeName+"/"); found && !file.Mode().IsDir() {
+			content, err := fs.ReadFile(fixture, file.Name)
+			require.NoError(t, err)
+			require.NoError(t, disk.MkdirAll(path.Dir(name)))
+			require.NoError(t, vfs.WriteFileAtomic(disk, name, content))
+		}
+	}
+	return disk
+}
+
+// writeFixture stores sealed blocks, a mirror, a checkpoint and WAL entries after it.
+func writeFixture(t *testing.T, fixturePath string) {
+	realm, site := startRealm(t, useFrequentCheckpoints), machinetest.NewRealm(t, "site", 700)
+	writer := realm.nodes[0]
+	writer.appendEvent("hq/first", "first")
+	for _, node := range realm.nodes {
+		node.receiveMirror(site)
+	}
+	require.NoError(t, writer.CommitWatermarks(t.Context(), []Watermark{site.NewWatermark(Origin{}, site.View().Position())}))
+	writer.appendBatches("batch", 13)
+	realm.waitUntilEqual()
+	files := fstest.MapFS{replayFileName: {Data: formatMergedReplay(writer)}}
+	for _, node := range realm.nodes {
+		require.NoError(t, node.shutDown())
+		collectFiles(t, files, node, "data")
+	}
+	output, err := os.OpenFile(fixturePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(t, err)
+	archive := zip.NewWriter(output)
+	require.NoError(t, archive.AddFS(files))
+	require.NoError(t, archive.Close())
+	require.NoError(t, output.Close())
+}
+
+func collectFiles(t *testing.T, files fstest.MapFS, node *testNode, root string) {
+	names, err := node.disk.List(root)
+	if err != nil {
+		content, err := vfs.ReadFile(node.disk, root)
+		require.NoError(t, err)
+		files[path.Join(node.name, root)] = &fstest.MapFile{Data: content}
+	}
+	for _, name := range names {
+		collectFiles(t, files, node, path.Join(root, name))
+	}
+}
