@@ -123,6 +123,23 @@ Options not chosen:
 - Count withheld votes again on each tick. With it seed 1371524 passed, but a voter that registers during a campaign
   has spent its vote, and the next campaign was still 15 s away.
 
+## One read error discarded a durable mirror
+
+At commit 1130f9d, seed 2412521 of another 100,000 failed `watermark durability`. Three of five nodes had synced and
+reported position 183. One read on one of them returned EIO, which lists the block as damaged. The block was above that
+node's watermark, where no peer need have a copy, so the node truncated its intact mirror to 139. The watermark was
+already in flight, and committed with two copies. A snapshot installation truncated the own log on the same evidence.
+
+Both now call `ConfirmDamage` first, which reads the segment again by the rule of `vfs.SalvageFile` and clears intact
+blocks. With only that change, the seed has the same trace up to the violation, and passes.
+
+| Option not chosen | Reason |
+| --- | --- |
+| Repeat every failed read | Each read of a bad sector would wait 300 ms, and a needless repair is harmless. |
+| Never truncate for damage | An uncommitted block may have no other copy, and the mirror would stop there. |
+
+Confirmed damage still drops the blocks after it. That node has lost data, and counts toward the fault bound.
+
 ## Reading against etcd/raft v3.7.0
 
 No mismatch. What was compared:

@@ -20,7 +20,7 @@ A watermark names its predecessor, so two proposers at once are harmless.
 
 Dropping a tail that conflicts with the receiver looks safe because it is above the watermark. It is not: a watermark
 based on that tail's report may be in flight, and would commit without its bytes. Only bytes that contradict committed
-state are dropped. A conflict between two tails that persists is reported as a fork.
+state, or that follow confirmed damage ([simulation.md](simulation.md)), are dropped. A conflict between two tails that persists is reported as a fork.
 
 Removing a voter has the same race, so every node first stops counting that voter, and the check follows.
 

@@ -123,7 +123,8 @@ func (r *mirror) check(history *History) (result MirrorCheck, err error) {
 }
 
 // discardInvalid truncates a mirror that contradicts history, or that is damaged
-// beyond the watermark, where no peer need have a copy.
+// beyond the watermark, where no peer need have a copy. The damage must be
+// confirmed, because a watermark that counts this copy may be in flight.
 func (m *Machine) discardInvalid(local *mirror, history *History) error {
 	result, err := local.check(history)
 	if err != nil {
@@ -133,8 +134,15 @@ func (m *Machine) discardInvalid(local *mirror, history *History) error {
 		return m.truncateMirror(local, history, local.verified)
 	}
 	for _, damaged := range local.log.Damaged() {
-		if damaged.First > max(history.Watermark.Position, local.verified) {
-			return m.truncateMirror(local, history, damaged.First-1)
+		if damaged.First <= max(history.Watermark.Position, local.verified) {
+			continue
+		}
+		confirmed, err := local.log.ConfirmDamage(damaged)
+		if err != nil {
+			return err
+		}
+		if len(confirmed) > 0 {
+			return m.truncateMirror(local, history, confirmed[0].First-1)
 		}
 	}
 	return nil

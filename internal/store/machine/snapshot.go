@@ -22,7 +22,7 @@ type WritableLog interface {
 	Append(events []api.Event) error
 	ReadBlock(position api.Position, columns eventlog.Columns) (*eventlog.Block, error)
 	Contains(mark event.Mark) bool
-	Damaged() []eventlog.Range
+	ConfirmDamage(positions eventlog.Range) ([]eventlog.Range, error)
 	Truncate(after api.Position) error
 	Sync() (api.Position, error)
 }
@@ -153,7 +153,14 @@ func (m *Machine) fillLog(ctx context.Context, name string, log WritableLog, tru
 		}
 		switch {
 		case errors.Is(err, codec.ErrCorrupt):
-			keep = findDamageStart(log, position) - 1
+			start, err := findDamageStart(log, position)
+			if err != nil {
+				return err
+			}
+			if start == 0 {
+				continue
+			}
+			keep = start - 1
 		case err != nil:
 			return err
 		case local == target:
@@ -192,14 +199,15 @@ func (s *syncingSink) AppendBlock(raw []byte, verifyChain bool) error {
 	return err
 }
 
-// findDamageStart returns the first position of the damaged range that holds position.
-func findDamageStart(log WritableLog, position api.Position) api.Position {
-	for _, damaged := range log.Damaged() {
+// findDamageStart returns the first position of the confirmed damage that holds position, or 0 if position is intact.
+func findDamageStart(log WritableLog, position api.Position) (api.Position, error) {
+	confirmed, err := log.ConfirmDamage(eventlog.Range{First: position, Last: position})
+	for _, damaged := range confirmed {
 		if damaged.First <= position && position <= damaged.Last {
-			return damaged.First
+			return damaged.First, nil
 		}
 	}
-	return 1
+	return 0, err
 }
 
 // appendMissing makes log hold events, of which it may hold a prefix already.

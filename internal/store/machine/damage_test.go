@@ -1,0 +1,86 @@
+package machine_test
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
+	"github.com/kolvana/realmlog/internal/transfer"
+	"github.com/kolvana/realmlog/internal/vfs"
+)
+
+func failNextSegmentRead(fs *vfs.Memory) {
+	fs.SetHook(func(operation vfs.Operation, path string) error {
+		if operation != vfs.OperationRead || !strings.HasSuffix(path, ".seg") {
+			return nil
+		}
+		fs.SetHook(nil)
+		return syscall.EIO
+	})
+}
+
+func TestMirrorAboveTheWatermarkIsTruncatedOnlyForPersistentDamage(t *testing.T) {
+	site := machinetest.NewRealm(t, "site", 1100)
+	segmentPath := filepath.Join(machinetest.Directory, machine.MirrorsDirectory, "site.0", "00000000000000000001.seg")
+	for name, fault := range map[string]struct {
+		inject        func(*testing.T, *vfs.Memory)
+		expectedError error
+		expectedEnd   int
+	}{
+		"one failed read": {func(_ *testing.T, fs *vfs.Memory) { failNextSegmentRead(fs) }, nil, 1100},
+		"disk outage": {func(_ *testing.T, fs *vfs.Memory) {
+			fs.SetHook(func(vfs.Operation, string) error { return syscall.EIO })
+		}, syscall.EIO, 1100},
+		"unreadable sector": {func(t *testing.T, fs *vfs.Memory) { require.NoError(t, fs.MarkUnreadable(segmentPath, 100)) }, nil, 0},
+		"flipped bit":       {func(t *testing.T, fs *vfs.Memory) { eventlogtest.FlipBit(t, fs, segmentPath, 100) }, nil, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMemory()
+			hq := machinetest.Open(t, machine.Config{Realm: ownRealm, FS: fs})
+			hq.Receive(site, 1100)
+			log, err := hq.MirrorLog("site")
+			require.NoError(t, err)
+			_, err = log.Sync()
+			require.NoError(t, err)
+
+			fault.inject(t, fs)
+			_, err = log.Scrub(1, 1)
+			require.NoError(t, err)
+			require.NotEmpty(t, log.Damaged())
+			_, _, err = hq.ReconcileMirror("site")
+			require.ErrorIs(t, err, fault.expectedError)
+
+			fs.SetHook(nil)
+			_, _, err = hq.ReconcileMirror("site")
+			require.NoError(t, err)
+			require.EqualValues(t, fault.expectedEnd, log.End())
+			require.Empty(t, log.Damaged())
+		})
+	}
+}
+
+func TestInstallKeepsTheOwnLogAfterOneFailedRead(t *testing.T) {
+	fs := vfs.NewMemory()
+	uncached := storage.NewResources(storage.ResourceOptions{BlockCacheBytes: 1})
+	node := machinetest.Open(t, machine.Config{Realm: ownRealm, FS: fs, Resources: uncached, Fetch: func(context.Context, string, transfer.Sink, event.Mark) error {
+		return errors.New("no peer is reachable")
+	}})
+	source := machinetest.NewRealm(t, ownRealm, 100)
+	manifest := source.SaveCheckpoint()
+	source.AppendEvents("later", 1000)
+	require.NoError(t, machinetest.CopyLog(source.OwnLog().EventLog(), node.OwnLog(), 1100))
+
+	failNextSegmentRead(fs)
+	require.NoError(t, node.Install(t.Context(), manifest))
+	require.EqualValues(t, 1100, node.OwnLog().End())
+}
