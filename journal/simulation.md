@@ -123,6 +123,13 @@ Options not chosen:
 - Count withheld votes again on each tick. With it seed 1371524 passed, but a voter that registers during a campaign
   has spent its vote, and the next campaign was still 15 s away.
 
+**One of these fixes weakened safety.** A node with a full disk counted itself as able to vote, but its peers did not.
+With one node down and two full disks, an intact and connected node was therefore impaired, while the grace period kept
+running on the full ones. Once they had space, a pause of 1 s let them elect a leader without it, although one of them
+was silently rolled back. A node now judges its own disk as its peers do.
+`TestStaleMajorityDoesNotOutvoteAnIntactNodeAfterFullDisks` fails 4 of 4 seeds without that. The random runs cannot
+find it, because they never combine an untraceable rollback with a full disk.
+
 ## One read error discarded a durable mirror
 
 At commit 1130f9d, seed 2412521 of another 100,000 failed `watermark durability`. Three of five nodes had synced and

@@ -99,6 +99,31 @@ func TestVoteFromBeforeARollbackIsNotCounted(t *testing.T) {
 }
 
 func TestStaleMajorityDoesNotOutvoteAnIntactNode(t *testing.T) {
+	requireIntactNodeWins(t, func(*realmTest, *simulation.Node, ...*simulation.Node) {})
+}
+
+// The intact node is impaired while two disks are full, and its peers learn of the end only by their next probe.
+func TestStaleMajorityDoesNotOutvoteAnIntactNodeAfterFullDisks(t *testing.T) {
+	requireIntactNodeWins(t, func(r *realmTest, intact *simulation.Node, staleNodes ...*simulation.Node) {
+		r.RunFor(2 * gracePeriod)
+		for _, node := range staleNodes[:2] {
+			node.RefuseWrites()
+		}
+		// The registration of this boot makes every node write.
+		intact.Kill()
+		intact.Start()
+		r.RunFor(5 * gracePeriod / 2)
+		for _, node := range staleNodes[:2] {
+			node.Repair()
+		}
+		intact.Pause()
+		r.RunFor(time.Second)
+		intact.Resume()
+	})
+}
+
+// requireIntactNodeWins calls injectFault while the only running node with the last entry cannot campaign.
+func requireIntactNodeWins(t *testing.T, injectFault func(r *realmTest, intact *simulation.Node, staleNodes ...*simulation.Node)) {
 	r, a, b, c, d, e := foundFiveNodes(t)
 	image := c.FS.Clone()
 	r.isolateGroup(d, e)
@@ -111,6 +136,7 @@ func TestStaleMajorityDoesNotOutvoteAnIntactNode(t *testing.T) {
 	}
 	restartOnDisk(c, image)
 	simulation.StartNodes(a, d, e)
+	injectFault(r, a, c, d, e)
 	r.RunFor(10 * gracePeriod)
 	require.False(t, c.Status().Damaged, "the rollback must have left no trace")
 	require.Nil(t, r.realm.FindLeader())

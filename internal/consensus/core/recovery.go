@@ -156,10 +156,11 @@ func (c *Core) updateImpairment() {
 
 // canObtainVote reports whether the node called name is reachable and able to vote. A peer that reaches
 // no majority may be unregistered. Its wire.FlagImpaired is ignored: two nodes would keep each other impaired.
+// This node's disk counts as it does for its peers, so the grace period restarts here if it impairs them.
 func (c *Core) canObtainVote(name string) bool {
 	voter := c.findPeer(name)
 	if voter == nil {
-		return name == c.config.Node && !c.isDamaged()
+		return name == c.config.Node && !c.isDamaged() && canPersistVote(c.computeFlags())
 	}
 	return c.isReachable(name) && !voter.flags.Has(wire.FlagDamaged) && canPersistVote(voter.flags) &&
 		c.state.Membership.HasMajority(func(other string) bool { return !slices.Contains(voter.answer.Unreachable, other) })
