@@ -228,8 +228,8 @@ func TestDirectoryBelongsToOneProcessAndOneRealm(t *testing.T) {
 	require.Len(t, node.replay(api.ReadEventsRequest{}), 1)
 }
 
+// This test is not parallel: with the race detector, its five nodes need seconds of CPU within one proposal timeout.
 func TestLargestAppendIsAtomicAndItsRetryIsDuplicate(t *testing.T) {
-	t.Parallel()
 	realm := startRealm(t, nil)
 	appends := make([]api.StreamAppend, api.MaxAppendEvents)
 	for index := range appends {
