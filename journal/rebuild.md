@@ -35,21 +35,21 @@ The wrong guess behind these variants was that the fetch alone causes the tail. 
 server. Of their slowest 1%, 324 of 602 began before the fetch did.
 Of the other 278, 61 began during an index flush and 38 during a merge, which each ran for 12–21% of the fetch.
 
-Four more runs, with tracing only, also recorded the boundaries of each step. Their ratios were 1.8, 3.2, 2.8 and 2.2.
+Five more runs, with tracing only, also recorded the boundaries of each step. Their ratios were 1.8, 3.2, 2.8, 2.2 and 1.3.
 
 | Step of the measured phase | Seconds | Appends among the slowest 1%, per run |
 | --- | --- | --- |
-| The benchmark kills the node and deletes its directory | 0.24–0.33 | 27, 6, 43, 31 |
-| The process starts | 0.03–0.21 | 0, 0, 0, 0 |
-| The fetch | 5.4–6.2 | 16, 27, 3, 8 |
-| From then until the node is ready | 0.35–0.57 | 8, 19, 0, 10 |
+| The benchmark kills the node and deletes its directory | 0.24–0.37 | 27, 6, 43, 31, 41 |
+| The process starts | 0.03–0.21 | 0, 0, 0, 0, 0 |
+| The fetch | 5.4–7.3 | 16, 27, 3, 8, 15 |
+| From then until the node is ready | 0.35–0.57 | 8, 19, 0, 10, 5 |
 
-- The kill and deletion take under 6% of the phase and have 54% of the slowest appends, before the empty node runs. The deletion
+- The kill and deletion take under 6% of the phase and have 57% of the slowest appends, before the empty node runs. The deletion
   is on the disk of the other nodes' WALs, which separate machines would not share. A likely cause, not verified: discards.
-- Of these 198 appends, 189 overlapped a sync in some node's Raft directory that took at least half as long as the append.
+- Of these 259 appends, 243 overlapped a sync in some node's Raft directory that took at least half as long as the append.
   That time includes waiting for a core.
-- The server's p99 was 5.2, 5.9, 8.9 and 5.7 ms over the phase, and 4.2, 5.0, 4.6 and 3.6 ms during the fetch. The client's
-  is about 1 ms higher, and was 3.4, 2.2, 3.5 and 3.0 ms before. So the deletion does not explain the second run.
+- The server's p99 was 5.2, 5.9, 8.9, 5.7 and 9.7 ms over the phase, and 4.2, 5.0, 4.6, 3.6 and 7.9 ms during the fetch. The client's
+  is about 1 ms higher, and was 3.4, 2.2, 3.5, 3.0 and 8.8 ms before. So the deletion does not explain the second run.
 
 ## Open questions
 
