@@ -147,6 +147,24 @@ blocks. With only that change, the seed has the same trace up to the violation, 
 
 Confirmed damage still drops the blocks after it. That node has lost data, and counts toward the fault bound.
 
+## A truncated WAL file looked like a torn write
+
+At commit 653f800, seed 3368254 failed `one order`: a committed event was replaced. The first guess, the wider
+definition of an absent peer, was wrong. Three of five nodes had the entry, and a partition cut off two of them. On the
+third, a large record had extended its WAL file to 263,135 bytes, beyond the size in the file's header. The file was
+truncated to 200,365 bytes, which passed the size check, so `Open` dropped the synced record as a torn write. A peer
+had witnessed the later state, but a power loss came before either node had persisted that. The node then won an election.
+
+`Write` now replaces the empty file by one whose header covers the record. The cost is one more file creation for a
+record that is larger than its file. `TestTruncatedRecordLargerThanAFileIsCorruption` fails without that. The seed
+passes too, but its trace differs before the fault.
+
+| Option not chosen | Reason |
+| --- | --- |
+| Count truncation as an untraceable rollback in the simulator | Every other truncation is detected locally, and this one can be. |
+| Extend the file and rewrite its header | It needs as many syncs, and a crash between them leaves a file longer than its header says. |
+| Persist each witnessed version at once | A write per message, and no reachable peer need have witnessed the last record. |
+
 ## Reading against etcd/raft v3.7.0
 
 No mismatch. What was compared:

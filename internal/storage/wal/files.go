@@ -59,6 +59,29 @@ func (l *Log) Prepare() error {
 	return err
 }
 
+// replaceEmptyFile replaces the current file, which must have no record, by one of at least size bytes.
+func (l *Log) replaceEmptyFile(size int64) error {
+	previous := l.current
+	l.markCurrentFull()
+	l.directoryMutex.Lock()
+	defer l.directoryMutex.Unlock()
+	file, err := l.createFile(previous.number, size)
+	if l.mayBeUnlinked = err != nil; err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.current, l.usedBytes = file, 0
+	l.mutex.Unlock()
+	return previous.Close()
+}
+
+// markCurrentFull makes isNextFileUrgent return true.
+func (l *Log) markCurrentFull() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.usedBytes = l.current.size
+}
+
 // createFile gives a file its name only once its header and size are durable.
 func (l *Log) createFile(number uint64, size int64) (_ *openFile, err error) {
 	path, open := l.formatPath(number, freeSuffix), l.fs.Create
@@ -88,6 +111,8 @@ func (f *openFile) initialize(isUrgent func() bool) error {
 	if err != nil {
 		return err
 	}
+	// A recycled file may be longer than requested, and Open uses its whole length.
+	f.size = max(f.size, offset)
 	for zeroes := make([]byte, min(zeroChunkBytes, f.size)); offset < f.size; offset += zeroChunkBytes {
 		if _, err := f.WriteAt(zeroes[:min(zeroChunkBytes, f.size-offset)], offset); err != nil {
 			return err

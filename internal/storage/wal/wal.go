@@ -37,7 +37,8 @@ const (
 // only the node's peers can detect it.
 //
 // Files are allocated and zeroed ahead of time, so that fdatasync has no
-// metadata to write.
+// metadata to write. No record ends beyond the size in its file's header, so a
+// truncated file never looks like a torn write.
 type Log struct {
 	fs        vfs.FS
 	directory string
@@ -47,6 +48,8 @@ type Log struct {
 	offset  int64
 	buffer  []byte
 	failure error
+	// mayBeUnlinked means that replaceEmptyFile failed, possibly after its rename, so current must take no record.
+	mayBeUnlinked bool
 
 	// directoryMutex serializes changes to the directory. It is taken before mutex.
 	directoryMutex sync.Mutex
@@ -126,9 +129,14 @@ func (l *Log) Write(record []byte) (Sequence, error) {
 }
 
 func (l *Log) writeRecord(record []byte) error {
-	// A record that is larger than a whole file extends an empty one.
-	if l.offset > firstRecordOffset && l.offset+recordHeaderBytes+int64(len(record)) > l.current.size {
+	recordBytes := recordHeaderBytes + int64(len(record))
+	if l.offset > firstRecordOffset && l.offset+recordBytes > l.current.size {
 		if err := l.switchFile(); err != nil {
+			return err
+		}
+	}
+	if l.offset+recordBytes > l.current.size || l.mayBeUnlinked {
+		if err := l.replaceEmptyFile(max(l.offset+recordBytes, l.current.size)); err != nil {
 			return err
 		}
 	}
@@ -138,9 +146,7 @@ func (l *Log) writeRecord(record []byte) error {
 }
 
 func (l *Log) switchFile() error {
-	l.mutex.Lock()
-	l.usedBytes = l.current.size
-	l.mutex.Unlock()
+	l.markCurrentFull()
 	if err := l.Prepare(); err != nil {
 		return err
 	}

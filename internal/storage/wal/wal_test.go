@@ -104,6 +104,44 @@ func TestDamageToSyncedRecordsIsCorruption(t *testing.T) {
 	}
 }
 
+func TestTruncatedRecordLargerThanAFileIsCorruption(t *testing.T) {
+	for _, earlierCount := range []Sequence{0, 2, 20} {
+		intact := vfs.NewMemory()
+		log, _, _ := openAndVerify(t, intact)
+		writeRecords(t, log, 1, earlierCount)
+		require.NoError(t, log.Release(earlierCount))
+		record := bytes.Repeat([]byte{1}, int(2*smallFiles.MaxFileBytes))
+		_, err := log.Write(record)
+		require.NoError(t, err)
+		for size := log.offset - 1; size >= 0; size -= 100 {
+			fs := intact.Clone()
+			file, err := fs.Open(log.formatPath(log.current.number, fileSuffix))
+			require.NoError(t, err)
+			require.NoError(t, file.Truncate(size))
+			_, err = Open(fs, "wal", smallFiles, ignoreRecord)
+			require.ErrorIs(t, err, codec.ErrCorrupt, "%d earlier records, truncated to %d bytes", earlierCount, size)
+		}
+	}
+}
+
+func TestRecordAfterAFailedFileReplacementIsDurable(t *testing.T) {
+	fs := vfs.NewMemory()
+	log, _, _ := openAndVerify(t, fs)
+	fs.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationSyncDir {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	_, err := log.Write(make([]byte, smallFiles.MaxFileBytes))
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	fs.SetHook(nil)
+	writeRecords(t, log, 1, 1)
+	require.NoError(t, fs.SyncDir("wal"))
+	_, _, last := openAndVerify(t, fs.Crash(nil))
+	require.Equal(t, Sequence(1), last)
+}
+
 func TestFailedSyncIsPermanentAndReopeningSyncsTheRecord(t *testing.T) {
 	fs := vfs.NewMemory()
 	log, _, _ := openAndVerify(t, fs)
