@@ -147,6 +147,19 @@ blocks. With only that change, the seed has the same trace up to the violation, 
 
 Confirmed damage still drops the blocks after it. That node has lost data, and counts toward the fault bound.
 
+## Damage across the watermark was neither repaired nor discarded
+
+At commit 653f800, seed 3365725 failed `delivery`. One node had received 220 events of a mirror, and booted with
+positions 1 to 139 damaged. Its peers had 20 events and committed the watermark 11. A repair needs a peer with the end
+of the range, and a truncation needed a range that starts above the watermark and a readable watermark. So the node
+could not replay 11 committed events while the uplink was cut. No event was lost.
+
+A confirmed range is now discarded if it *ends* above the watermark and starts above the verified prefix. Below the
+watermark that drops only events that are already lost on this node. The seed passes with only that change.
+
+Still open: if such a range overlaps the prefix that the running process has verified, the node waits for a peer to
+receive the end of the range, or for its own restart. Truncating there could shorten the result of a read in progress.
+
 ## A truncated WAL file looked like a torn write
 
 At commit 653f800, seed 3368254 failed `one order`: a committed event was replaced. The first guess, the wider

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
@@ -65,6 +67,47 @@ func TestMirrorAboveTheWatermarkIsTruncatedOnlyForPersistentDamage(t *testing.T)
 			require.NoError(t, err)
 			require.EqualValues(t, fault.expectedEnd, log.End())
 			require.Empty(t, log.Damaged())
+		})
+	}
+}
+
+func TestDamageAcrossTheWatermarkIsDiscardedUnlessVerified(t *testing.T) {
+	site := machinetest.NewRealm(t, "site", 1100)
+	segmentPath := filepath.Join(machinetest.Directory, machine.MirrorsDirectory, "site.0", "00000000000000000001.seg")
+	for name, scenario := range map[string]struct {
+		watermark, expectedEnd api.Position
+		isVerified             bool
+		expectedFirstError     error
+	}{
+		"range contains the watermark":    {watermark: 11, expectedEnd: 0, expectedFirstError: codec.ErrCorrupt},
+		"range is below the watermark":    {watermark: 1100, expectedEnd: 1100},
+		"range overlaps the verified end": {watermark: 11, isVerified: true, expectedEnd: 1100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMemory()
+			uncached := storage.NewResources(storage.ResourceOptions{BlockCacheBytes: 1})
+			hq := machinetest.Open(t, machine.Config{Realm: ownRealm, FS: fs, Resources: uncached})
+			hq.Receive(site, 1100)
+			log, err := hq.MirrorLog("site")
+			require.NoError(t, err)
+			_, err = log.Sync()
+			require.NoError(t, err)
+			hq.CommitWatermark(site, scenario.watermark)
+			if scenario.isVerified {
+				require.True(t, hq.CheckMirror("site").Whole)
+			}
+			eventlogtest.FlipBit(t, fs, segmentPath, 100)
+			require.NotEmpty(t, eventlogtest.FindDamage(t, log.EventLog()))
+
+			_, _, err = hq.ReconcileMirror("site")
+			require.ErrorIs(t, err, scenario.expectedFirstError)
+			_, _, err = hq.ReconcileMirror("site")
+			require.NoError(t, err)
+			require.Equal(t, scenario.expectedEnd, log.End())
+			if log.End() < scenario.watermark {
+				hq.Receive(site, scenario.watermark)
+			}
+			require.True(t, hq.CheckMirror("site").Whole)
 		})
 	}
 }

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -122,30 +123,32 @@ func (r *mirror) check(history *History) (result MirrorCheck, err error) {
 	return result, err
 }
 
-// discardInvalid truncates a mirror that contradicts history, or that is damaged
-// beyond the watermark, where no peer need have a copy. The damage must be
+// discardInvalid truncates a mirror that contradicts history, or whose damage
+// extends beyond the watermark, where no peer need have a copy. The damage must be
 // confirmed, because a watermark that counts this copy may be in flight.
 func (m *Machine) discardInvalid(local *mirror, history *History) error {
-	result, err := local.check(history)
-	if err != nil {
-		return err
-	}
-	if result.Contradicts {
+	// checkErr may come from a damaged range that contains the watermark.
+	result, checkErr := local.check(history)
+	if checkErr == nil && result.Contradicts {
 		return m.truncateMirror(local, history, local.verified)
 	}
+	isDiscardable := func(damaged eventlog.Range) bool {
+		return damaged.First > local.verified && damaged.Last > history.Watermark.Position
+	}
 	for _, damaged := range local.log.Damaged() {
-		if damaged.First <= max(history.Watermark.Position, local.verified) {
+		if !isDiscardable(damaged) {
 			continue
 		}
 		confirmed, err := local.log.ConfirmDamage(damaged)
 		if err != nil {
 			return err
 		}
-		if len(confirmed) > 0 {
-			return m.truncateMirror(local, history, confirmed[0].First-1)
+		if index := slices.IndexFunc(confirmed, isDiscardable); index >= 0 {
+			// After an incomplete check, the caller must retry before it uses the remaining prefix.
+			return errors.Join(checkErr, m.truncateMirror(local, history, confirmed[index].First-1))
 		}
 	}
-	return nil
+	return checkErr
 }
 
 // truncateMirror refuses until the node is confirmed. Before that its state may
