@@ -86,3 +86,41 @@ Appends ran for 5 s, or 4 s with 2,048 in flight. Failovers used `--rounds 1 --s
 | Headquarters p99 before, ms | 5.66, 4.96, 5.47 | 5.41, 6.98, 5.12 | 5.38, 5.92, 5.92 |
 | During | 14.53, 10.05, 11.07 | 17.28, 15.94, 13.57 | 16.51, 15.87, 16.64 |
 | Worst site's p99 ratio | 1.84, 2.00, 1.80 | 1.99, 1.56, 2.38 | 2.16, 1.79, 1.97 |
+
+## Links, disks, overload and interfaces, 9863065
+
+The catch-up above was 2.6 times as fast as in the peer comparison, with the same sites and backlog. The comparison starts its
+live load 1 s before the heal, and the pacer's baseline latency has a time constant of 4 s. With `--warmup 5s` it gave 1.25, 1.30
+and 1.60 million events/s at a headquarters p99 of 21.4, 17.7 and 19.6 ms. NATS gave 222,000, 220,000 and 205,000 at 110, 133 and
+124 ms. A run with the default on the same machine gave 608,000 at 8.9 ms, so the contended host was not the main cause.
+The pacer's state was not traced.
+
+The four link cases ran at the same time, with `--warmup 1s --baseline 3s` and seeds 1 to 3. *Random* is
+`--incompressible --payload-bytes 256`. The gate held in every run, and no forwarded append failed.
+
+| | 2 Mbit/s | 2 Mbit/s, random, `--rate 100` | 50 Mbit/s | 50 Mbit/s, random |
+| --- | --- | --- | --- | --- |
+| `--events` | 80,000 | 4,000 | 2,000,000 | 200,000 |
+| Utilization, % | 100, 100, 100 | 74.6, 76.0, 78.9 | 96.7, 98.8, 99.1 | 97.8, 97.3, 99.3 |
+| Bytes per event | 29.9, 29.9, 29.9 | 282.0, 282.2, 281.7 | 29.7, 29.8, 29.8 | 278.4, 277.3, 277.0 |
+| Live | 37.7, 37.6, 37.6 | 299.4, 299.7, 299.6 | 37.8, 38.0, 38.1 | 282.0, 282.2, 282.3 |
+| Resumption, s | 2.32, 2.27, 2.41 | 3.22, 3.47, 2.98 | 0.62, 0.83, 0.42 | 0.69, 0.65, 0.43 |
+| Forwarded p99, ms | 1,065, 987, 1,004 | 1,343, 1,335, 1,286 | 176, 204, 180 | 205, 166, 193 |
+| Freshness p99, ms | 453, 446, 451 | 453, 449, 449 | 182, 184, 185 | 202, 202, 197 |
+
+| Appends for 4 s | Thousand/s | p99, ms |
+| --- | --- | --- |
+| 10 ms fsync, 750/s | | 23.94, 23.81, 23.68 |
+| 10 ms fsync, 3,072 in flight | 114, 119, 117 | 37.6, 37.1, 40.5 |
+| Four cores | 346, 368, 352 | 16.6, 14.7, 15.2 |
+| One core | 117, 125, 116 | 95.2, 80.4, 85.0 |
+| One core, 240,000/s offered | 134, 130, 107 | |
+
+Of 960,000 offered appends, 355,268, 377,135 and 464,126 failed. `unsent_count` was 361,645, 386,096 and 501,998.
+
+`make bench-interfaces` ran once. Its rates and latencies are in performance.md, except for two rows:
+
+| | Go client | Plain gRPC | HTTP | Server-sent events | CLI | KurrentDB adapter |
+| --- | --- | --- | --- | --- | --- | --- |
+| `sensor/cold-streams`, thousand/s (p99, ms) | 21.6 (5.8) | 21.9 (6.4) | 17.6 (8.7) | | | 18.8 (7.1) |
+| `4-sites/type`, thousand/s | 143 | 148 | 159 | 132 | 97.4 | 33.7 |
