@@ -29,6 +29,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [client-protocol](client-protocol.md) | How does the client multiplex, retry and fail over? |
 | [append-throughput](append-throughput.md) | What limits appends per second? |
 | [append-latency](append-latency.md) | What costs time and CPU at low rates? |
+| [rebuild](rebuild.md) | Why does a rebuild raise the live p99? |
 | [read-throughput](read-throughput.md) | What limits replay and subscriptions? |
 | [read-memory](read-memory.md) | How is the memory of stalled readers bounded? |
 | [kurrentdb-adapter](kurrentdb-adapter.md) | How does the KurrentDB protocol map onto realms? |
@@ -49,3 +50,6 @@ One file per design decision: the problem, the options with their numbers, and w
 | [fault-suite](fault-suite.md) | Which promises are checked on real processes? |
 | [review](review.md) | What did a review of builds, defaults and structure find? |
 | [audit](audit.md) | What did the audit through every API find? |
+| [thousand-nodes](thousand-nodes.md) | What limits 1,000 nodes on one host? |
+| [final-measurements](final-measurements.md) | What did every run behind the published figures give? |
+| [long-runs](long-runs.md) | What did the long fault runs and 100,000-seed rounds find? |
