@@ -108,6 +108,10 @@ The four link cases ran at the same time, with `--warmup 1s --baseline 3s` and s
 | Forwarded p99, ms | 1,065, 987, 1,004 | 1,343, 1,335, 1,286 | 176, 204, 180 | 205, 166, 193 |
 | Freshness p99, ms | 453, 446, 451 | 453, 449, 449 | 182, 184, 185 | 202, 202, 197 |
 
+The low utilization is a fixed loss, not a lower rate. On another machine, three simultaneous runs with `--events 25000` used
+96.8, 95.3 and 95.9% of the link and 280 bytes per event. They resumed after 2.92, 3.42 and 2.88 s. Beside them,
+`failover --fault none --rounds 4 --settle 10s` had no election with a `--sync-delay` of 10 or 100 ms, at a p99 of 24 and 205 ms.
+
 | Appends for 4 s | Thousand/s | p99, ms |
 | --- | --- | --- |
 | 10 ms fsync, 750/s | | 23.94, 23.81, 23.68 |
