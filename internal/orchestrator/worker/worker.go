@@ -110,7 +110,7 @@ func Run(ctx context.Context, config Config) error {
 // which the scheduler would otherwise assign to this worker again.
 func (w *worker) announceStop() {
 	w.stopAnnouncement.Do(func() {
-		_, _ = w.appendWorkerEvent(w.reporting, model.TypeWorkerStopped, model.WorkerProcess{Nonce: w.nonce})
+		_, _ = w.appendWorkerEvent(w.reporting, api.AnyVersion, model.TypeWorkerStopped, model.WorkerProcess{Nonce: w.nonce})
 	})
 }
 
@@ -168,16 +168,26 @@ func (w *worker) followStream(ctx context.Context, stream string, from api.Versi
 	return fmt.Errorf("stream %q is sealed; use another worker name", stream)
 }
 
-func (w *worker) registerProcess(ctx context.Context) (result api.AppendResult, err error) {
+// registerProcess appends conditionally, so that the delayed registration of a killed process cannot replace its successor.
+func (w *worker) registerProcess(ctx context.Context) (api.AppendResult, error) {
 	registration := model.WorkerRegistered{WorkerProcess: model.WorkerProcess{Nonce: w.nonce}, Slots: w.Slots, Labels: w.Labels}
-	if result, err = w.appendWorkerEvent(ctx, model.TypeWorkerRegistered, registration); err == nil {
-		slog.Info("worker registered", "realm", w.realm, "worker", w.Name, "slots", w.Slots)
+	for expected := api.NoStream; ; {
+		result, err := w.appendWorkerEvent(ctx, expected, model.TypeWorkerRegistered, registration)
+		if err == nil {
+			slog.Info("worker registered", "realm", w.realm, "worker", w.Name, "slots", w.Slots)
+			return result, nil
+		}
+		current := api.AsError(err, api.CodeInternal).CurrentVersion
+		if current == nil {
+			return result, err
+		}
+		expected = *current
 	}
-	return result, err
 }
 
-func (w *worker) appendWorkerEvent(ctx context.Context, eventType string, data any) (api.AppendResult, error) {
+func (w *worker) appendWorkerEvent(ctx context.Context, expected api.Version, eventType string, data any) (api.AppendResult, error) {
 	batch := model.NewBatch(w.realm, model.GenerateNonce())
+	batch.Require(model.KindWorker.Stream(w.realm, w.Name), expected)
 	batch.AddWorkerEvent(w.Name, eventType, data)
 	results, err := w.appendBatch(ctx, batch)
 	if err != nil {
