@@ -1,0 +1,32 @@
+# Long runs and repetition
+
+Each package's own tests passed long before the system was right. This records what only volume found.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| Simulation, 98,000 seeds read of 100,000 | 9b64811 | 32 failures, none with a lost event |
+| Simulation, 100,000 new seeds | 1130f9d | 1: a watermark on two of five nodes |
+| The same | 653f800 | 2: a committed event was replaced; a mirror was never repaired |
+| The same | 006953e | None |
+| Fault suite, one hour, 6,573 faults, 8.3 million events | 5268c2f | No violation |
+| Fault suite, 30 minutes planned, seed 1918030168 | 653f800 | A worker exited after 12 minutes |
+| `make audit`, new seeds: 15, 15 and 19 runs | 991fbe8, 653f800, 006953e | No violation |
+| `make test` on 20 machines with 8 cores, 6 with `-race` | 95a48e8 | 1 broken test; 3 hangs after a member's removal; 1 fork resolution undone |
+| The same: 20 plain runs, 10 with `-race` | 991fbe8 | 1 timeout of the largest append under `-race` |
+| The same, 20 runs each | 653f800, 006953e | All passed |
+
+[simulation.md](simulation.md) has the causes of the failing seeds. The two safety faults each appeared in one of
+100,000 seeds, and each was present during an earlier round that did not hit it. So one clean round is weak evidence
+against a fault of that frequency. More rounds are the cheapest way to find the next.
+
+**The worker.** It exited because another process had registered under its name. Its predecessor had been killed three
+seconds earlier, on a realm that was dropping large messages. Registrations were unconditional, so the predecessor's
+could commit last. They are now conditional on the stream's version. A directed test reproduces that order; the
+30-minute run was not repeated.
+
+**Another worker race,** from one `-race` run: a stopping worker returned a run before it had announced its stop, and the
+scheduler assigned the run to it again. The announcement now comes first.
+
+**The largest append** takes about 0.25 CPU seconds per node, and about 20 times that under the race detector. On busy
+cores no attempt was applied within the 10 s proposal timeout, and each retry added 14 MB of work. The test now runs apart
+from its package's other tests, with the same limits.
