@@ -6,9 +6,11 @@ build:
 
 # TEST_FLAGS=-race enables the race detector, which needs a C compiler. A simulation has one goroutine and runs without it.
 # -count=1 disables the test cache, which does not see the binary that tests build.
+# The fault suite checks response times, so it does not share the cores with other packages.
 .PHONY: test
 test:
-	go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v /test/simulation)
+	go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/simulation -e /test/fault)
+	go test -count=1 -timeout 60m $(TEST_FLAGS) ./test/fault
 	go test -timeout 60m $(filter-out -race,$(TEST_FLAGS)) ./test/simulation/...
 	go test -C benchmarks/peers $(TEST_FLAGS) ./...
 

@@ -10,10 +10,11 @@ Each package's own tests passed long before the system was right. This records w
 | The same | 006953e | None |
 | Fault suite, one hour, 6,573 faults, 8.3 million events | 5268c2f | No violation |
 | Fault suite, 30 minutes planned, seed 1918030168 | 653f800 | A worker exited after 12 minutes |
-| `make audit`, new seeds: 15, 15 and 19 runs | 991fbe8, 653f800, 006953e | No violation |
+| `make audit`, new seeds: 15, 15 and 20 runs | 991fbe8, 653f800, 006953e | No violation |
 | `make test` on 20 machines with 8 cores, 6 with `-race` | 95a48e8 | 1 broken test; 3 hangs after a member's removal; 1 fork resolution undone |
 | The same: 20 plain runs, 10 with `-race` | 991fbe8 | 1 timeout of the largest append under `-race` |
 | The same, 20 runs each | 653f800, 006953e | All passed |
+| 12 of `make test` and 8 of `make audit` | After the registration fix | All passed |
 
 [simulation.md](simulation.md) has the causes of the failing seeds. The two safety faults each appeared in one of
 100,000 seeds, and each was present during an earlier round that did not hit it. So one clean round is weak evidence
@@ -30,3 +31,10 @@ scheduler assigned the run to it again. The announcement now comes first.
 **The largest append** takes about 0.25 CPU seconds per node, and about 20 times that under the race detector. On busy
 cores no attempt was applied within the 10 s proposal timeout, and each retry added 14 MB of work. The test now runs apart
 from its package's other tests, with the same limits.
+
+**A starved host.** In one `-race` run on 32 cores, `prompt_refusal` saw refusals take up to 6 s. The link had been
+declared down after 5 s, and the history showed local appends taking up to 9 s in the same seconds: all packages were
+running at once. `make test` now runs the fault suite after the other packages, with the same limits.
+
+**A link that is up for 10 s each minute**, at 10 Mbit/s and 100 ms with 750 events/s, in real time: three cycles drained
+backlogs of 37,473, 37,917 and 37,901 events to 99, 93 and 76.
