@@ -9,7 +9,7 @@ build:
 # The fault suite checks response times, so it does not share the cores with other packages.
 .PHONY: test
 test:
-	go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/simulation -e /test/fault)
+	go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/simulation -e '/test/fault$$')
 	go test -count=1 -timeout 60m $(TEST_FLAGS) ./test/fault
 	go test -timeout 60m $(filter-out -race,$(TEST_FLAGS)) ./test/simulation/...
 	go test -C benchmarks/peers $(TEST_FLAGS) ./...
