@@ -16,6 +16,7 @@ import (
 // OS is the operating system's filesystem. The zero value is ready to use.
 type OS struct {
 	syncDelay atomic.Int64
+	reclaimer reclaimer
 }
 
 // SetSyncDelay adds delay to every later Sync and SyncDir, for fault injection.
@@ -49,8 +50,8 @@ func (o *OS) Create(path string) (File, error) { return o.openFile(path, os.O_CR
 // Open implements FS.
 func (o *OS) Open(path string) (File, error) { return o.openFile(path, 0) }
 
-// Remove implements FS.
-func (*OS) Remove(path string) error { return os.RemoveAll(path) }
+// Remove implements FS. The space of a large file becomes free gradually afterwards.
+func (o *OS) Remove(path string) error { return o.reclaimer.removePath(path) }
 
 // Rename implements FS.
 func (*OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }

@@ -1,0 +1,3 @@
+module diskinterference
+
+go 1.26
