@@ -20,6 +20,7 @@ type RestartOptions struct {
 	// Rate is the live appends per second.
 	Rate float64 `json:"rate"`
 	// Baseline is how long live latency is measured before the first restart.
+	// An unmeasured warm-up of a third of it precedes it.
 	Baseline api.Duration `json:"baseline"`
 }
 
@@ -40,6 +41,8 @@ type RestartResult struct {
 	Server     *Usage         `json:"server"`
 	Disk       *DiskUsage     `json:"disk"`
 	LiveBefore load.Latency   `json:"live_before"`
+	// LiveDuringWipe covers the kill of the follower and the deletion of its directory, which precede Rebuild.
+	LiveDuringWipe load.Latency `json:"live_during_wipe"`
 	// Restart is that of a killed follower, and Rebuild that of a follower with an empty directory.
 	Restart Recovery `json:"restart"`
 	Rebuild Recovery `json:"rebuild"`
@@ -50,6 +53,8 @@ type RestartResult struct {
 	RebuildEventsPerSecond float64 `json:"rebuild_events_per_second"`
 	// RebuildP99Ratio is the live p99 during the rebuild divided by that before.
 	RebuildP99Ratio float64 `json:"rebuild_p99_ratio"`
+	// WipeAndRebuildP99Ratio is the same ratio for the appends of LiveDuringWipe and Rebuild together.
+	WipeAndRebuildP99Ratio float64 `json:"wipe_and_rebuild_p99_ratio"`
 }
 
 func (o RestartOptions) validate() error {
@@ -78,7 +83,7 @@ func MeasureRestart(ctx context.Context, options RestartOptions) (RestartResult,
 		if err != nil {
 			return result, err
 		}
-		if result.RealmRestart, err = target.restartNodes(false, target.local.Nodes...); err != nil {
+		if result.RealmRestart, err = target.restartNodes(target.local.Nodes...); err != nil {
 			return result, err
 		}
 		rebuiltClient, err := r.openNodeClient(rebuilt.GRPCAddress)
@@ -118,6 +123,8 @@ func measureFollowerRecoveries(target loadedRealm, result *RestartResult) (*flee
 	firstTerm, stopMeter := target.fetchTerm(), target.startUsageMeter()
 	traffic := target.writer.StartOpenLoop(target.ctx, target.abort, result.Options.Rate)
 	defer traffic.Stop()
+	// The index merges and the checkpoint that follow the history would raise the baseline.
+	target.sleep(result.Options.Baseline / 3)
 	before := traffic.StartPhase()
 	target.sleep(result.Options.Baseline)
 	leader, err := target.local.WaitForLeader(target.ctx)
@@ -126,17 +133,24 @@ func measureFollowerRecoveries(target loadedRealm, result *RestartResult) (*flee
 	}
 	follower := selectFollower(target.local, leader)
 	duringRestart := traffic.StartPhase()
-	if result.Restart, err = target.restartNodes(false, follower); err != nil {
+	if result.Restart, err = target.restartNodes(follower); err != nil {
+		return nil, err
+	}
+	duringWipe := traffic.StartPhase()
+	end, err := target.wipeNode(follower)
+	if err != nil {
 		return nil, err
 	}
 	duringRebuild := traffic.StartPhase()
-	if result.Rebuild, err = target.restartNodes(true, follower); err != nil {
+	if result.Rebuild, err = target.startNodes(end, follower); err != nil {
 		return nil, err
 	}
 	traffic.Stop()
 	result.LiveBefore, result.Restart.Live, result.Rebuild.Live = before.Summarize(), duringRestart.Summarize(), duringRebuild.Summarize()
 	result.RebuildEventsPerSecond = divide(result.Options.EventCount, result.Rebuild.Seconds)
 	result.RebuildP99Ratio = divide(result.Rebuild.Live.P99, result.LiveBefore.P99)
+	result.LiveDuringWipe = duringWipe.Summarize()
+	result.WipeAndRebuildP99Ratio = divide(load.SummarizeTogether(duringWipe, duringRebuild).P99, result.LiveBefore.P99)
 	result.Server, result.Elections = stopMeter(), target.fetchTerm()-firstTerm
 	return follower, nil
 }
@@ -146,14 +160,30 @@ func selectFollower(local *fleet.Realm, leader *fleet.Node) *fleet.Node {
 	return local.Nodes[(slices.Index(local.Nodes, leader)+1)%len(local.Nodes)]
 }
 
-// restartNodes kills nodes, deletes their data if wipes is set, and starts them again.
-func (r *realm) restartNodes(wipes bool, nodes ...*fleet.Node) (recovery Recovery, err error) {
+// restartNodes kills nodes and starts them again.
+func (r *realm) restartNodes(nodes ...*fleet.Node) (Recovery, error) {
 	end, err := r.fetchEnd(r.ctx, r.name)
-	for _, node := range nodes {
-		if node.Kill(); wipes {
-			err = errors.Join(err, os.RemoveAll(node.DataDirectory))
-		}
+	if err != nil {
+		return Recovery{}, err
 	}
+	for _, node := range nodes {
+		node.Kill()
+	}
+	return r.startNodes(end, nodes...)
+}
+
+// wipeNode kills node, deletes its data, and returns the realm's last position after that.
+func (r *realm) wipeNode(node *fleet.Node) (end api.Position, err error) {
+	r.ReportProgress("deleting the data of %s", node.Name)
+	node.Kill()
+	if err := os.RemoveAll(node.DataDirectory); err != nil {
+		return 0, err
+	}
+	return r.fetchEnd(r.ctx, r.name)
+}
+
+// startNodes starts nodes and waits until each is ready and has reached the position end.
+func (r *realm) startNodes(end api.Position, nodes ...*fleet.Node) (recovery Recovery, err error) {
 	start := time.Now()
 	for _, node := range nodes {
 		err = errors.Join(err, node.Start())
@@ -170,6 +200,6 @@ func (r *realm) restartNodes(wipes bool, nodes ...*fleet.Node) (recovery Recover
 		recovery.PeakRSSBytes = max(recovery.PeakRSSBytes, readPeakRSSBytes(node.PID()))
 	}
 	recovery.Seconds = convertToSeconds(time.Since(start))
-	r.ReportProgress("%d nodes (wiped: %t) returned in %.3f s", len(nodes), wipes, recovery.Seconds)
+	r.ReportProgress("%d nodes returned in %.3f s", len(nodes), recovery.Seconds)
 	return recovery, err
 }

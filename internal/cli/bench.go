@@ -174,7 +174,7 @@ func newBenchRestartCommand() *cobra.Command {
 	options.EventCount = 2_000_000
 	command := newTargetBenchmarkCommand("restart", "Measure the return of a killed node, an empty node and a whole realm", &options, &options.Target, bench.MeasureRestart)
 	command.Flags().Float64Var(&options.Rate, "rate", 750, "live appends per second")
-	addDurationFlag(command.Flags(), &options.Baseline, "baseline", 10*time.Second, "time under live load before the first restart")
+	addDurationFlag(command.Flags(), &options.Baseline, "baseline", 30*time.Second, "measured time under live load before the first restart")
 	return command
 }
 

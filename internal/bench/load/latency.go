@@ -66,24 +66,36 @@ func (r *Recorder) Record(latency time.Duration, isSuccess bool) {
 }
 
 // Summarize returns the requests recorded so far.
-func (r *Recorder) Summarize() Latency { return r.summarize(false) }
+func (r *Recorder) Summarize() Latency { return summarizeRecorders(false, r) }
 
 // SummarizeAndReset returns the requests recorded since its previous call.
-func (r *Recorder) SummarizeAndReset() Latency { return r.summarize(true) }
+func (r *Recorder) SummarizeAndReset() Latency { return summarizeRecorders(true, r) }
 
-func (r *Recorder) summarize(resets bool) (summary Latency) {
-	total := newHistogram()
+// SummarizeTogether returns the requests that all of recorders have recorded so far.
+func SummarizeTogether(recorders ...*Recorder) Latency {
+	return summarizeRecorders(false, recorders...)
+}
+
+func (r *Recorder) mergeInto(total *hdrhistogram.Histogram, resets bool) (failedCount int64) {
 	for index := range r.shards {
 		shard := &r.shards[index]
 		shard.mutex.Lock()
 		if shard.histogram != nil {
 			total.Merge(shard.histogram)
-			summary.FailedCount += shard.failedCount
+			failedCount += shard.failedCount
 		}
 		if resets {
 			shard.histogram, shard.failedCount = nil, 0
 		}
 		shard.mutex.Unlock()
+	}
+	return failedCount
+}
+
+func summarizeRecorders(resets bool, recorders ...*Recorder) (summary Latency) {
+	total := newHistogram()
+	for _, recorder := range recorders {
+		summary.FailedCount += recorder.mergeInto(total, resets)
 	}
 	readMilliseconds := func(percentile float64) float64 {
 		return math.Round(float64(total.ValueAtPercentile(percentile))/10) / 100
