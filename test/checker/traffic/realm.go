@@ -55,6 +55,7 @@ func withRandomTimeout(ctx context.Context, random *rand.Rand) (context.Context,
 // realm has the clients of one realm and the state of the load on it.
 type realm struct {
 	checker.Realm
+	workload Workload
 	// client discovers nodes and retries. nodeClients, parallel to Nodes, retry on one node.
 	client      *client.Client
 	nodeClients []*client.Client

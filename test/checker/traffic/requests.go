@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/checker"
 )
 
@@ -20,7 +21,7 @@ func (s *Session) sendStoreRequest(ctx context.Context, random *rand.Rand, local
 	case choice < 50:
 		s.sendAppend(ctx, random, local, local, local.chooseEndpoint(random))
 	case choice < 58:
-		s.sendAppend(ctx, random, local, chooseForwardingTarget(random, local), local.chooseEndpoint(random))
+		s.sendAppend(ctx, random, local, s.chooseForwardingTarget(random, local), local.chooseEndpoint(random))
 	case choice < 85:
 		s.readStream(ctx, random, local, local.chooseEndpoint(random))
 	case choice < 86:
@@ -31,16 +32,19 @@ func (s *Session) sendStoreRequest(ctx context.Context, random *rand.Rand, local
 }
 
 // chooseForwardingTarget returns a realm to which local has a route by configuration.
-func chooseForwardingTarget(random *rand.Rand, local *realm) *realm {
+func (s *Session) chooseForwardingTarget(random *rand.Rand, local *realm) *realm {
 	if len(local.origins) == 0 {
 		return local
 	}
-	return ChooseItem(random, local.origins...)
+	if target := ChooseItem(random, local.origins...); target.Name != fleet.HQ || s.hqForwards.Allow() {
+		return target
+	}
+	return local
 }
 
 func (s *Session) sendAppend(ctx context.Context, random *rand.Rand, local, owner *realm, target endpoint) {
 	group := owner.groups.reserveOperation(random)
-	appends := group.generateAppend(random, s.workload)
+	appends := group.generateAppend(random, owner.workload)
 	if target.limitAppend != nil {
 		appends = []api.StreamAppend{target.limitAppend(cloneAppends(appends, nil)[0])}
 	}
@@ -64,7 +68,7 @@ func (s *Session) readStream(ctx context.Context, random *rand.Rand, local *real
 	origin := local.chooseOrigin(random)
 	group := origin.groups.reserveOperation(random)
 	read := &checker.Read{
-		Stream: group.formatStream(random.IntN(checker.GroupStreamCount)), From: api.Version(random.IntN(10 * s.workload.BatchEvents)),
+		Stream: group.formatStream(random.IntN(checker.GroupStreamCount)), From: api.Version(random.IntN(10 * origin.workload.BatchEvents)),
 		Backward: random.IntN(2) == 0, Limit: 1 + random.IntN(maxStreamPageEvents), Stale: random.IntN(5) == 0,
 	}
 	// The clients with text errors return events only, so the first event must show the last version.

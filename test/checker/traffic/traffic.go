@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -28,33 +27,7 @@ const (
 	maxConcurrentCalls = 1024
 	// maxConcurrentRealms bounds the realms that are prepared or read at once.
 	maxConcurrentRealms = 16
-	maxBatchEvents      = api.MaxAppendEvents / checker.GroupStreamCount / 2
 )
-
-// Workload describes the requests. Rates are per realm.
-type Workload struct {
-	Seed uint64
-	// OperationsPerSecond counts appends, which are about half, and reads.
-	OperationsPerSecond float64
-	// BatchEvents is the most events that an append has for one stream.
-	BatchEvents int
-	// LargeEventShare is the share of appends with an event of up to maxPaddingBytes.
-	LargeEventShare float64
-	// BuildRequestsPerSecond counts wants, cancels and taints. Above 0, every realm needs a worker.
-	BuildRequestsPerSecond float64
-}
-
-// DefaultWorkload is a moderate load without builds.
-var DefaultWorkload = Workload{OperationsPerSecond: 200, BatchEvents: 4, LargeEventShare: 0.002}
-
-// RegisterFlags defines a flag for each field, with the field's value as its default.
-func (w *Workload) RegisterFlags(flags *flag.FlagSet) {
-	flags.Uint64Var(&w.Seed, "seed", w.Seed, "seed of the random choices; 0 selects a new one")
-	flags.Float64Var(&w.OperationsPerSecond, "rate", w.OperationsPerSecond, "appends and reads per second and realm")
-	flags.IntVar(&w.BatchEvents, "batch-events", w.BatchEvents, "most events per stream in one append")
-	flags.Float64Var(&w.LargeEventShare, "large-event-share", w.LargeEventShare, "share of appends with an event of up to 300 KiB")
-	flags.Float64Var(&w.BuildRequestsPerSecond, "build-rate", w.BuildRequestsPerSecond, "wants, cancels and taints per second and realm; needs workers")
-}
 
 // Config describes a run.
 type Config struct {
@@ -82,6 +55,7 @@ type Session struct {
 	history         *checker.Writer
 	realms          []*realm
 	realmsByName    map[string]*realm
+	hqForwards      *rate.Limiter
 	lastOperationID atomic.Uint64
 	cancelLoops     context.CancelFunc
 	loops           sync.WaitGroup
@@ -93,10 +67,11 @@ type Session struct {
 
 // Start waits until all nodes are ready, and starts the load. The parameter ctx covers the start only.
 func Start(ctx context.Context, config Config) (_ *Session, err error) {
-	if config.OperationsPerSecond <= 0 || config.BatchEvents < 1 || config.BatchEvents > maxBatchEvents {
-		return nil, fmt.Errorf("rate %v must be positive and batch-events %d between 1 and %d", config.OperationsPerSecond, config.BatchEvents, maxBatchEvents)
+	if err := config.validate(); err != nil {
+		return nil, err
 	}
 	s := &Session{workload: config.Workload, extended: config.Extended, admin: config.Admin, realmsByName: map[string]*realm{}}
+	s.hqForwards = rate.NewLimiter(cmp.Or(rate.Limit(config.HQForwardsPerSecond), rate.Inf), 1)
 	s.manifest = checker.Manifest{
 		Scope: cmp.Or(config.Scope, "check-"+strconv.FormatInt(time.Now().UnixMicro(), 36)), Links: config.Links, GrantedPrefixes: config.Extended.GrantedPrefixes,
 	}
@@ -113,12 +88,13 @@ func Start(ctx context.Context, config Config) (_ *Session, err error) {
 		s.closeClients()
 		return nil, err
 	}
+	config.assignWorkloads(s.realms)
 	ctx, s.cancelLoops = context.WithCancel(context.WithoutCancel(ctx))
 	s.manifest.Start = time.Now()
 	seeds := rand.New(rand.NewPCG(config.Seed, 0))
 	for _, local := range s.realms {
-		s.startOpenLoop(ctx, DeriveRandom(seeds), local, config.OperationsPerSecond, s.sendStoreRequest)
-		s.startOpenLoop(ctx, DeriveRandom(seeds), local, config.OperationsPerSecond/20, refreshCursors)
+		s.startOpenLoop(ctx, DeriveRandom(seeds), local, local.workload.OperationsPerSecond, s.sendStoreRequest)
+		s.startOpenLoop(ctx, DeriveRandom(seeds), local, local.workload.OperationsPerSecond/20, refreshCursors)
 		if s.hasBuilds() {
 			s.startOpenLoop(ctx, DeriveRandom(seeds), local, config.BuildRequestsPerSecond, s.sendBuildRequest)
 		}
