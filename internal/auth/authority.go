@@ -57,7 +57,7 @@ func Open(config Config) (*Authority, error) {
 
 // Run reloads the files whenever they change, until ctx is done.
 func (a *Authority) Run(ctx context.Context) error {
-	for a.RequiresCredentials() && notify.Sleep(ctx, reloadInterval) == nil {
+	for a.RequiresCredentials() && notify.SleepUntilTick(ctx, reloadInterval) == nil {
 		contents := a.readFileContents()
 		if contents == a.fileContents {
 			continue

@@ -125,8 +125,6 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) error {
 		return err
 	}
 	defer o.fold.withLock(planner.Close)
-	ticker := time.NewTicker(planner.PollInterval())
-	defer ticker.Stop()
 	for ; isLeader; isLeader, leadershipChanged = o.config.Leadership() {
 		stateChanged, err := o.runRound(ctx, planner)
 		if err = errors.Join(err, ctx.Err()); err != nil {
@@ -137,7 +135,7 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) error {
 		}
 		select {
 		case <-stateChanged:
-		case <-ticker.C:
+		case <-notify.AfterTick(planner.PollInterval()):
 		case <-leadershipChanged:
 		case <-ctx.Done():
 		}

@@ -44,18 +44,21 @@ func (s *Shipper) loadContacts() error {
 	return nil
 }
 
+func haveEqualPositions(first, second []plan.Contact) bool {
+	return slices.EqualFunc(first, second, func(a, b plan.Contact) bool { return a.End == b.End && a.Confirmed == b.Confirmed })
+}
+
 // saveContacts rewrites the file when a link has gone down and at shutdown, and less often while positions advance.
 func (s *Shipper) saveContacts(ctx context.Context) {
 	var saved []plan.Contact
 	var savedAt time.Time
 	var connected map[string]plan.CarriedLink
 	for isRunning := true; isRunning; {
-		isRunning = notify.Sleep(ctx, contactsCheckInterval) == nil
+		isRunning = notify.SleepUntilTick(ctx, contactsCheckInterval) == nil
 		previous, contacts := connected, s.status.listContacts()
 		connected = s.view.Load().MapConnectedLinks()
 		all := slices.Concat(contacts.Origins, contacts.Links)
-		isDue := time.Since(savedAt) >= contactsSaveInterval &&
-			!slices.EqualFunc(all, saved, func(a, b plan.Contact) bool { return a.End == b.End && a.Confirmed == b.Confirmed })
+		isDue := time.Since(savedAt) >= contactsSaveInterval && !haveEqualPositions(all, saved)
 		for realm := range previous {
 			isDue = isDue || connected[realm].LinkReport == nil
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/internal/consensus"
@@ -19,8 +20,7 @@ const (
 	minStepPause       = 2 * time.Millisecond
 	stepPausePerMirror = 500 * time.Microsecond
 	maxStepPause       = 30 * time.Millisecond
-	// sampleInterval spaces the figures that change all the time. If every step
-	// reported them, each report would cause the next.
+	// sampleInterval spaces the samples of the contacts and rates in the status.
 	sampleInterval = 250 * time.Millisecond
 	// discoveryTimeout is how long a starting node waits to hear whether a peer has a link.
 	discoveryTimeout = time.Second
@@ -36,9 +36,8 @@ type coordinator struct {
 	dialers []*plan.Dialer
 
 	startedAt, sampledAt, publishedAt time.Time
-	appliedIndex                      uint64
 	publishedReport                   []byte
-	publishedContacts                 []byte
+	publishedContacts                 []plan.Contact
 }
 
 func newCoordinator(s *Shipper) *coordinator {
@@ -55,9 +54,7 @@ func (c *coordinator) run(ctx context.Context) {
 	for {
 		originsChanged, consensusChanged := c.store.OriginsChanged(), c.store.Consensus().Changed()
 		timer.Reset(time.Until(c.step(ctx, time.Now())))
-		if notify.Sleep(ctx, min(minStepPause+stepPausePerMirror*time.Duration(len(c.mirrors.list())), maxStepPause)) != nil {
-			return
-		}
+		pauseEnd := time.Now().Add(min(minStepPause+stepPausePerMirror*time.Duration(len(c.mirrors.list())), maxStepPause))
 		select {
 		case <-c.stepDue:
 		case <-originsChanged:
@@ -66,15 +63,18 @@ func (c *coordinator) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		if pause := time.Until(pauseEnd); pause > 0 && notify.Sleep(ctx, pause) != nil {
+			return
+		}
 	}
 }
 
 // step publishes a new view, acts on it and returns the time of the next step.
 func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	status := c.store.Consensus().Status()
-	sampleDue := now.Sub(c.sampledAt) >= sampleInterval || now.Sub(c.publishedAt) >= plan.ReportInterval
+	sampleDue := !now.Before(notify.NextTick(c.sampledAt, sampleInterval))
 	if sampleDue {
-		c.sampledAt, c.appliedIndex = now, uint64(status.AppliedIndex)
+		c.sampledAt = now
 	}
 	c.peers.setMembers(ctx, status.Members)
 	view := c.buildView(ctx, now, &status)
@@ -104,11 +104,11 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	}
 	c.publishReport(now, view.Local, sampleDue)
 
-	next := c.publishedAt.Add(plan.ReportInterval)
+	next := notify.NextTick(c.publishedAt, plan.ReportInterval)
 	if pacing.RealmRate > 0 {
 		next = now.Add(plan.PacerInterval)
 	} else if len(view.Local.Links) > 0 {
-		next = c.sampledAt.Add(sampleInterval)
+		next = notify.NextTick(c.sampledAt, sampleInterval)
 	}
 	if status.Confirmed && (len(view.Reports) >= len(status.Members) || now.Sub(c.startedAt) >= discoveryTimeout) {
 		return c.dialUplinks(ctx, now, view, next)
@@ -119,7 +119,7 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 func (c *coordinator) buildView(ctx context.Context, now time.Time, status *consensus.Status) *plan.View {
 	origins, peers := replica.ListOrigins(c.store), c.peers.listReports()
 	local := &plan.Report{
-		Node: c.config.Node, BootEpoch: status.BootEpoch, AppliedIndex: c.appliedIndex,
+		Node: c.config.Node, BootEpoch: status.BootEpoch, AppliedIndex: uint64(status.AppliedIndex),
 		Pacing: c.pacer.Report(),
 	}
 	local.Removing, local.Excluded = c.membership.listNames()
@@ -137,21 +137,20 @@ func (c *coordinator) buildView(ctx context.Context, now time.Time, status *cons
 	return plan.NewView(local, peers)
 }
 
-// publishReport sends local to the peers if it has changed or a report is due.
+// publishReport sends local to the peers if an urgent field has changed or a report is due.
 func (c *coordinator) publishReport(now time.Time, local *plan.Report, withContacts bool) {
-	gossip := plan.Gossip{Report: *local}
-	message := gossip.Encode()
-	due := !bytes.Equal(message, c.publishedReport) || now.Sub(c.publishedAt) >= plan.ReportInterval
-	c.publishedReport = message
+	gossip, urgentFields := plan.Gossip{Report: *local}, local.EncodeUrgentFields()
+	due := !bytes.Equal(urgentFields, c.publishedReport) || !now.Before(notify.NextTick(c.publishedAt, plan.ReportInterval))
+	c.publishedReport = urgentFields
 	if withContacts {
 		gossip.Contacts = c.status.listContacts()
-		message = gossip.Encode()
-		due = due || len(local.Links) > 0 && !bytes.Equal(message, c.publishedContacts)
-		c.publishedContacts = message
+		contacts := slices.Concat(gossip.Contacts.Origins, gossip.Contacts.Links)
+		due = due || len(local.Links) > 0 && !haveEqualPositions(contacts, c.publishedContacts)
+		c.publishedContacts = contacts
 	}
 	if due {
 		c.publishedAt = now
-		c.peers.publishGossip(message)
+		c.peers.publishGossip(gossip.Encode())
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 func (s *Store) DiskFull() bool { return s.reserve.IsFull() }
 
 func (s *Store) runDiskMonitor(ctx context.Context) error {
-	for notify.Sleep(ctx, machine.DiskCheckInterval) == nil {
+	for notify.SleepUntilTick(ctx, machine.DiskCheckInterval) == nil {
 		s.reserve.CheckFreeSpace()
 		if err := s.publishDiskState(ctx); err != nil {
 			slog.Debug("cannot publish the disk state", "error", err)

@@ -28,11 +28,9 @@ const (
 func (s *Store) requestRepair() { notify.Signal(s.repairRequests) }
 
 func (s *Store) runRepairs(ctx context.Context) error {
-	ticker := time.NewTicker(repairInterval)
-	defer ticker.Stop()
 	for hasFailed := false; ; {
 		select {
-		case <-ticker.C:
+		case <-notify.AfterTick(repairInterval):
 		case <-s.repairRequests:
 		case <-ctx.Done():
 			return nil

@@ -28,6 +28,7 @@ func init() {
 	flag.IntVar(&soakPlan.Sites, "sites", 3, "count of sites")
 	flag.IntVar(&soakPlan.Nodes, "nodes", 5, "nodes per site")
 	flag.IntVar(&soakPlan.HQNodes, "hq-nodes", 5, "nodes of headquarters")
+	flag.IntVar(&soakPlan.nodeCores, "node-cores", 0, "GOMAXPROCS of a site node; 0 derives it from the size of the fleet")
 	flag.IntVar(&soakPlan.Workers, "workers", 2, "workers per realm; 0 disables builds")
 	flag.Float64Var(&soakPlan.extendedRate, "extended-rate", 0, "further requests per second and realm, of all forms and through all interfaces; above 0 it enables TLS")
 	flag.BoolVar(&soakPlan.hasRandomTopology, "random-topology", true, "add random links and mirrors between sites")

@@ -47,6 +47,8 @@ type plan struct {
 	harness.Shape
 	faultClasses      []string
 	hasRandomTopology bool
+	// nodeCores is as in harness.Options.
+	nodeCores int
 	// extendedRate, if positive, enables TLS and a traffic.ExtendedWorkload of that rate.
 	extendedRate float64
 
@@ -71,7 +73,7 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	t.Logf("seed %d, fleet %+v, faults %v", p.Seed, p.Shape, p.faultClasses)
 	random := rand.New(rand.NewPCG(p.Seed, 1))
 	options := harness.Options{
-		Shape: p.Shape, HeartbeatInterval: heartbeatInterval, LeaseTimeout: leaseTimeout,
+		Shape: p.Shape, HeartbeatInterval: heartbeatInterval, LeaseTimeout: leaseTimeout, NodeCores: p.nodeCores,
 		ProxyPeers: p.hasClass(classPartition) || p.hasClass(classWorker),
 	}
 	if p.hasRandomTopology {

@@ -189,16 +189,22 @@ func (l *Link) sendGreetings() (err error) {
 	return err
 }
 
+// scheduleCheck shares the wake-ups of the process for a dialed link. Accepted links are many, so their checks stay spread out.
+func (l *Link) scheduleCheck() <-chan time.Time {
+	if l.ID.Dialed {
+		return notify.AfterTick(plan.LivenessInterval)
+	}
+	return time.After(plan.LivenessInterval)
+}
+
 // monitor sends keepalives until the link must end.
 func (l *Link) monitor(ctx context.Context, advertisementDue chan<- struct{}, handler Handler) error {
 	liveness := plan.NewLiveness(time.Now(), l.ID.Dialed)
 	l.control.Ping()
 	sessions := [plan.ConnectionCount]*mux.Session{l.control, l.bulk}
-	ticker := time.NewTicker(plan.LivenessInterval)
-	defer ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-l.scheduleCheck():
 		case <-l.retired:
 			return ErrRetired
 		case <-ctx.Done():

@@ -102,6 +102,17 @@ type Contact struct {
 	Confirmed api.Position
 }
 
+// EncodeUrgentFields encodes the fields whose change the peers must hear at once. The others follow
+// every commit and delay no watermark, so they wait for the next report, at most ReportInterval.
+func (r *Report) EncodeUrgentFields() []byte {
+	urgent := Gossip{Report: *r}
+	urgent.AppliedIndex, urgent.Mirrors = 0, slices.Clone(r.Mirrors)
+	for index := range urgent.Mirrors {
+		urgent.Mirrors[index].Verified = 0
+	}
+	return urgent.Encode()
+}
+
 // FindMirror returns the report on origin, or nil.
 func (r *Report) FindMirror(origin string) *MirrorReport {
 	index, found := slices.BinarySearchFunc(r.Mirrors, origin, func(mirror MirrorReport, origin string) int {
