@@ -14,6 +14,8 @@ const (
 	// maxFreeFiles exceeds what one checkpoint releases, so that a busy log zeroes no further files.
 	maxFreeFiles   = 16
 	zeroChunkBytes = 128 << 10
+	// growthFileCount is about the count of files that hold the records between two checkpoints.
+	growthFileCount = 4
 )
 
 func (l *Log) formatPath(number uint64, suffix string) string {
@@ -52,11 +54,25 @@ func (l *Log) Prepare() error {
 	if next != nil {
 		return nil
 	}
-	next, err := l.createFile(current.number+1, min(2*current.size, l.options.MaxFileBytes))
+	next, err := l.createFile(current.number+1, l.chooseNextFileBytes())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.next = next
 	return err
+}
+
+// chooseNextFileBytes doubles the file size while the unreleased files exceed growthFileCount of the current size.
+func (l *Log) chooseNextFileBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	size, unreleasedBytes := l.current.size, l.current.size
+	for _, file := range l.completed {
+		unreleasedBytes += file.size
+	}
+	if unreleasedBytes > growthFileCount*size {
+		size *= 2
+	}
+	return min(size, l.options.MaxFileBytes)
 }
 
 // replaceEmptyFile replaces the current file, which must have no record, by one of at least size bytes.
@@ -146,14 +162,14 @@ func (l *Log) releaseOldestFile(before Sequence) (released bool, err error) {
 	l.directoryMutex.Lock()
 	defer l.directoryMutex.Unlock()
 	l.mutex.Lock()
-	completed, lastSequence := l.completed, l.lastSequence
+	completed, lastSequence, currentBytes := l.completed, l.lastSequence, l.current.size
 	l.mutex.Unlock()
 	// The last record is kept, because Open derives the next sequence from it.
 	if len(completed) == 0 || completed[0].end > min(before, lastSequence) {
 		return false, nil
 	}
 	path, freePath := l.formatPath(completed[0].number, fileSuffix), l.formatPath(completed[0].number, freeSuffix)
-	if completed[0].size != l.options.MaxFileBytes || len(l.freePaths) == maxFreeFiles {
+	if completed[0].size != min(currentBytes, l.options.MaxFileBytes) || len(l.freePaths) == maxFreeFiles {
 		err = l.fs.Remove(path)
 	} else if err = l.fs.Rename(path, freePath); err == nil {
 		l.freePaths = append(l.freePaths, freePath)

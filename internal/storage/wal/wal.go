@@ -17,8 +17,8 @@ type Sequence uint64
 
 // Options configures a Log. A zero field selects its default.
 type Options struct {
-	// MinFileBytes is the size of the first file. Each next file is twice as
-	// large, up to MaxFileBytes, so an idle node allocates little.
+	// MinFileBytes is the size of the first file. Files grow with the bytes
+	// between two releases, up to MaxFileBytes, so a quiet node allocates little.
 	MinFileBytes, MaxFileBytes int64
 }
 

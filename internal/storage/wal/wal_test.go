@@ -162,6 +162,22 @@ func TestFailedSyncIsPermanentAndReopeningSyncsTheRecord(t *testing.T) {
 	require.Equal(t, Sequence(1), last)
 }
 
+func TestFilesGrowWithTheBytesBetweenReleasesAndAreRecycled(t *testing.T) {
+	for recordsPerRelease, expectedFileBytes := range map[int]int64{10: 8 << 10, 1000: 64 << 10} {
+		log, err := Open(vfs.NewMemory(), "wal", Options{MinFileBytes: 8 << 10, MaxFileBytes: 64 << 10}, ignoreRecord)
+		require.NoError(t, err)
+		for count := 1; count <= 3000; count++ {
+			sequence, err := log.Write(make([]byte, 1000))
+			require.NoError(t, err)
+			if count%recordsPerRelease == 0 {
+				require.NoError(t, log.Release(sequence))
+			}
+		}
+		require.Equal(t, expectedFileBytes, log.current.size)
+		require.NotEmpty(t, log.freePaths)
+	}
+}
+
 func TestWriteResumesAfterFullDisk(t *testing.T) {
 	fs := vfs.NewMemory()
 	log, _, _ := openAndVerify(t, fs)
