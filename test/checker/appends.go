@@ -66,7 +66,7 @@ func (c *originCheck) checkGroup(group string) {
 			positionsByOperation[operationID] = append(positionsByOperation[operationID], position)
 		}
 	}
-	model := groupModel{log: &c.log, streams: c.log.groups[group], writers: map[api.Position]*Operation{}}
+	model := groupModel{log: &c.log, streams: c.log.groups[group], writers: map[api.Position]*Operation{}, versionsByID: map[string]map[string]int{}}
 	for _, operation := range c.openGroups[group] {
 		isLinearizable := operation.Append != nil || operation.Realm == c.origin && !operation.Read.Stale
 		if positions := positionsByOperation[operation.ID]; positions != nil && operation.Append != nil {

@@ -31,6 +31,8 @@ type groupModel struct {
 	// writers is keyed by a position that the operation wrote.
 	writers   map[api.Position]*Operation
 	observers []*Operation
+	// versionsByID caches indexEventIDs by stream.
+	versionsByID map[string]map[string]int
 }
 
 // groupState has the event count of each of groupModel.streams.
@@ -151,16 +153,28 @@ func (m *groupModel) findLastVersion(state groupState, stream string) api.Versio
 func (m *groupModel) compareEventIDs(state groupState, request *Append) (hasOverlap, isDuplicate bool) {
 	isDuplicate = true
 	for _, part := range request.Streams {
-		stored := m.log.streams[part.Stream][:m.findLastVersion(state, part.Stream)+1]
+		storedCount, versionsByID := int(m.findLastVersion(state, part.Stream))+1, m.indexEventIDs(part.Stream)
 		for index, event := range part.Events {
-			version := slices.IndexFunc(stored, func(position api.Position) bool { return m.log.eventAt(position).ID == event.ID })
-			hasOverlap = hasOverlap || version >= 0
-			if index == 0 && (version+len(part.Events) > len(stored) || !m.log.hasEventsAt(part, api.Version(version))) {
+			version, isLogged := versionsByID[event.ID]
+			hasOverlap = hasOverlap || isLogged && version < storedCount
+			if index == 0 && (!isLogged || version+len(part.Events) > storedCount || !m.log.hasEventsAt(part, api.Version(version))) {
 				isDuplicate = false
 			}
 		}
 	}
 	return hasOverlap, hasOverlap && isDuplicate
+}
+
+// indexEventIDs returns the first version of each event ID of stream in the final log.
+func (m *groupModel) indexEventIDs(stream string) map[string]int {
+	if m.versionsByID[stream] == nil {
+		versions := make(map[string]int, len(m.log.streams[stream]))
+		for version, position := range slices.Backward(m.log.streams[stream]) {
+			versions[m.log.eventAt(position).ID] = version
+		}
+		m.versionsByID[stream] = versions
+	}
+	return m.versionsByID[stream]
 }
 
 func (m *groupModel) causesRefusal(state groupState, part StreamAppend, refusal *api.Error) bool {
