@@ -148,6 +148,7 @@ func (d *devFlags) run(command *cobra.Command) error {
 	if err := d.resolveOptions(command); err != nil {
 		return err
 	}
+	d.options.SharesMemory = true
 	local, err := fleet.New(d.options)
 	if err != nil {
 		return err

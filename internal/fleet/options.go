@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/memory"
 	"github.com/kolvana/realmlog/internal/node"
 )
 
@@ -59,6 +61,8 @@ type Options struct {
 	// NodeCores and HQNodeCores are the GOMAXPROCS of site and headquarters
 	// nodes; 0 derives it from the size of the fleet.
 	NodeCores, HQNodeCores int
+	// SharesMemory gives each site node an equal share of half of the host's memory as its GOMEMLIMIT, unless that is set.
+	SharesMemory bool
 	// Environment has additional NAME=VALUE entries for all processes.
 	Environment []string
 	// TLS enables TLS and authentication, with a certificate authority below Directory.
@@ -113,6 +117,17 @@ func (o *Options) selectCoreCount(realm string) int {
 	}
 	return cmp.Or(o.NodeCores, share)
 }
+
+// listMemoryEnvironment returns the NAME=VALUE entries that limit the memory of a node of realm.
+func (o *Options) listMemoryEnvironment(realm string) []string {
+	hostHeapBytes, err := readHostHeapBytes()
+	if !o.SharesMemory || realm == HQ || err != nil {
+		return nil
+	}
+	return []string{fmt.Sprint("GOMEMLIMIT=", max(hostHeapBytes/uint64(max(o.countNodes(), 1)), memory.MinHeapBytes))}
+}
+
+var readHostHeapBytes = sync.OnceValues(memory.ReadAvailableHeapBytes)
 
 func (o *Options) validate() error {
 	for _, field := range []struct {

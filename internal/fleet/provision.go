@@ -174,6 +174,8 @@ func (p *provisioner) defineNode(config node.Config, coreCount int, serveFlag st
 		credentials:   p.credentials,
 		faults:        map[string]any{},
 	}
+	// Later entries take precedence.
+	newNode.environment = append(p.options.listMemoryEnvironment(config.Realm), newNode.environment...)
 	// applyFaults fails only if the process exits, and its next start applies them.
 	newNode.onRunning = func(ctx context.Context) { _ = newNode.applyFaults(ctx) }
 	return newNode, os.WriteFile(configPath, data, 0o600)

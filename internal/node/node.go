@@ -12,11 +12,13 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
+	"github.com/kolvana/realmlog/internal/memory"
 	"github.com/kolvana/realmlog/internal/orchestrator"
 	"github.com/kolvana/realmlog/internal/readbudget"
 	"github.com/kolvana/realmlog/internal/server/metrics"
 	"github.com/kolvana/realmlog/internal/server/service"
 	"github.com/kolvana/realmlog/internal/shipping"
+	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
 )
@@ -79,6 +81,7 @@ func (n *node) openComponents() (err error) {
 	n.store, err = store.Open(store.Config{
 		FS: &n.environment.disk, Directory: config.DataDirectory, Now: n.environment.now,
 		Realm: config.Realm, Node: config.Node, Members: config.Members, Network: peers,
+		Resources: storage.ResourceOptions{CacheShare: memory.ComputeCacheShare()},
 	})
 	if err != nil {
 		return err
@@ -109,9 +112,14 @@ func (n *node) readLeadership() (isLeader bool, changed <-chan struct{}) {
 	return n.store.Consensus().Status().State == api.StateLeader, changed
 }
 
+func (n *node) releaseMemoryWhenIdle(ctx context.Context) error {
+	memory.ReleaseWhenIdle(ctx, n.store.ClearCaches)
+	return nil
+}
+
 func (n *node) listComponents() []func(context.Context) error {
 	components := []func(context.Context) error{
-		n.authority.Run, n.store.Run, n.shipper.Run, n.orchestrator.Run, n.serveGRPC, n.serveHTTP,
+		n.authority.Run, n.store.Run, n.shipper.Run, n.orchestrator.Run, n.serveGRPC, n.serveHTTP, n.releaseMemoryWhenIdle,
 		func(ctx context.Context) error { return n.peers.Serve(ctx, n.listeners.peer) },
 	}
 	if n.listeners.link != nil {

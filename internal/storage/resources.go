@@ -13,6 +13,8 @@ import (
 
 // ResourceOptions sizes Resources. A zero field selects its default.
 type ResourceOptions struct {
+	// CacheShare scales the default sizes of the caches and memtables. The default is 1.
+	CacheShare float64
 	// BlockCacheBytes bounds the cache of decoded blocks. The default is 32 MiB.
 	BlockCacheBytes int64
 	// SegmentBytes is as in eventlog.Options.
@@ -38,14 +40,21 @@ type Resources struct {
 
 // NewResources returns Resources that allocate memory only as it is needed.
 func NewResources(options ResourceOptions) *Resources {
+	options.Index.CacheShare = cmp.Or(options.CacheShare, 1)
 	return &Resources{
-		blocks:             eventlog.NewCache(cmp.Or(options.BlockCacheBytes, 32<<20)),
+		blocks:             eventlog.NewCache(cmp.Or(options.BlockCacheBytes, int64(options.Index.CacheShare*(32<<20)))),
 		indexes:            index.NewResources(options.Index),
 		segmentBytes:       options.SegmentBytes,
 		encodeInBackground: options.EncodeInBackground,
 		readAheadSlots:     semaphore.NewWeighted(maxReadAheadCount),
 		readConcurrency:    cmp.Or(options.ReadConcurrency, min(8, max(2, runtime.GOMAXPROCS(0)/2))),
 	}
+}
+
+// ClearCaches drops the decoded blocks and index pages.
+func (r *Resources) ClearCaches() {
+	r.blocks.Clear()
+	r.indexes.ClearPages()
 }
 
 // Run maintains the indexes of the open logs until ctx is canceled, and then

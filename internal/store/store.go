@@ -124,6 +124,9 @@ func (s *Store) openComponents() (err error) {
 	return err
 }
 
+// ClearCaches drops what only speeds up reads.
+func (s *Store) ClearCaches() { s.resources.ClearCaches() }
+
 // buildPath returns a path below the store's part of the data directory.
 func (s *Store) buildPath(names ...string) string {
 	return filepath.Join(s.config.Directory, "store", filepath.Join(names...))

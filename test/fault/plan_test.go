@@ -73,7 +73,7 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	t.Logf("seed %d, fleet %+v, faults %v", p.Seed, p.Shape, p.faultClasses)
 	random := rand.New(rand.NewPCG(p.Seed, 1))
 	options := harness.Options{
-		Shape: p.Shape, HeartbeatInterval: heartbeatInterval, LeaseTimeout: leaseTimeout, NodeCores: p.nodeCores,
+		Shape: p.Shape, HeartbeatInterval: heartbeatInterval, LeaseTimeout: leaseTimeout, NodeCores: p.nodeCores, SharesMemory: true,
 		ProxyPeers: p.hasClass(classPartition) || p.hasClass(classWorker),
 	}
 	if p.hasRandomTopology {

@@ -47,6 +47,15 @@ func NewCache(capacityBytes int64) *Cache {
 	return &Cache{freeBytes: max(0, capacityBytes), entries: map[cacheKey]*list.Element{}}
 }
 
+// Clear removes all entries.
+func (c *Cache) Clear() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.byRecency.Len() > 0 {
+		c.removeElement(c.byRecency.Back())
+	}
+}
+
 func (c *Cache) get(key cacheKey) *cacheEntry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -20,6 +20,8 @@ import (
 
 // ResourceOptions sizes what the indexes of one node share. A zero field selects its default.
 type ResourceOptions struct {
+	// CacheShare scales the defaults that are sizes in bytes. The default is 1.
+	CacheShare float64
 	// PageCacheBytes bounds the cached pages of posting lists. The default is 16 MiB.
 	PageCacheBytes int64
 	// HeadCacheBytes bounds the cached stream heads of each index with IDs. The
@@ -60,9 +62,10 @@ type pageKey struct {
 
 // NewResources returns Resources that allocate memory only as it is needed.
 func NewResources(options ResourceOptions) *Resources {
-	options.PageCacheBytes = cmp.Or(options.PageCacheBytes, 16<<20)
-	options.HeadCacheBytes = cmp.Or(options.HeadCacheBytes, 96<<20)
-	options.MemtableBytes = cmp.Or(options.MemtableBytes, 128<<20)
+	share := cmp.Or(options.CacheShare, 1)
+	options.PageCacheBytes = cmp.Or(options.PageCacheBytes, int64(share*(16<<20)))
+	options.HeadCacheBytes = cmp.Or(options.HeadCacheBytes, int64(share*(96<<20)))
+	options.MemtableBytes = cmp.Or(options.MemtableBytes, int64(share*(128<<20)))
 	options.MemtableEvents = min(cmp.Or(options.MemtableEvents, 1<<19), maxRunEvents)
 	options.MaxOpenFiles = cmp.Or(options.MaxOpenFiles, 128)
 	return &Resources{
@@ -98,6 +101,9 @@ func (r *Resources) readFile(source *run, buffer []byte, offset int64) error {
 	}
 	return err
 }
+
+// ClearPages empties the cache of pages.
+func (r *Resources) ClearPages() { r.pages.Purge() }
 
 func (r *Resources) register(x *Index) {
 	r.mutex.Lock()

@@ -1,0 +1,15 @@
+package memory
+
+import "runtime/debug"
+
+const (
+	// fullSizeHeapBytes is the heap limit from which caches have their default sizes. A machine with 2 GiB exceeds it.
+	fullSizeHeapBytes = 768 << 20
+	// MinHeapBytes is the lowest heap limit that caches shrink for.
+	MinHeapBytes = 48 << 20
+)
+
+// ComputeCacheShare returns the share of their default sizes, at most 1, that caches may have under the heap limit.
+func ComputeCacheShare() float64 {
+	return min(float64(max(debug.SetMemoryLimit(-1), MinHeapBytes))/fullSizeHeapBytes, 1)
+}
