@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -30,6 +31,8 @@ type nodeSet struct {
 	nodes            map[string]*node
 	// discovered has the gRPC addresses that nodes have reported.
 	discovered []string
+	// httpEndpoints have answered as HTTP ports. Surveys skip them until one finds no ready node.
+	httpEndpoints map[string]bool
 	// realm is that of the first answer. Nodes of other realms are never used.
 	realm string
 	// conflict is set if the configured endpoints belong to different realms.
@@ -70,7 +73,7 @@ func newNodeSet(config Config) (*nodeSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &nodeSet{dialer: dialer, endpoints: endpoints, disableDiscovery: config.DisableDiscovery, nodes: map[string]*node{}}, nil
+	return &nodeSet{dialer: dialer, endpoints: endpoints, disableDiscovery: config.DisableDiscovery, nodes: map[string]*node{}, httpEndpoints: map[string]bool{}}, nil
 }
 
 func (s *nodeSet) close() {
@@ -99,7 +102,7 @@ func (s *nodeSet) survey(ctx context.Context, probeTimeout time.Duration) (answe
 	s.conflict = nil
 	var (
 		startedAt        = time.Now()
-		probed           = map[string]bool{}
+		probed           = maps.Clone(s.httpEndpoints)
 		answers          = make(chan answer)
 		usable, failures []answer
 	)
@@ -114,6 +117,7 @@ func (s *nodeSet) survey(ctx context.Context, probeTimeout time.Duration) (answe
 			continue
 		}
 		if next.isHTTP {
+			s.closeHTTPEndpoint(next.node)
 			continue
 		}
 		if usable = append(usable, next); len(usable) == 1 {
@@ -124,6 +128,9 @@ func (s *nodeSet) survey(ctx context.Context, probeTimeout time.Duration) (answe
 			cancel()
 		}
 	}
+	if !slices.ContainsFunc(usable, answer.isReady) {
+		clear(s.httpEndpoints)
+	}
 	if s.conflict != nil {
 		return answer{}, s.conflict
 	}
@@ -131,6 +138,13 @@ func (s *nodeSet) survey(ctx context.Context, probeTimeout time.Duration) (answe
 		return answer{}, explainFailures(failures)
 	}
 	return slices.MaxFunc(usable, compareAnswers), nil
+}
+
+// closeHTTPEndpoint stops gRPC from redialing a port that will never answer it.
+func (s *nodeSet) closeHTTPEndpoint(endpoint *node) {
+	_ = endpoint.connection.Close()
+	delete(s.nodes, endpoint.address)
+	s.httpEndpoints[endpoint.address] = true
 }
 
 // startProbes probes the known addresses that are not in probed, and returns their count.
