@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -36,9 +37,12 @@ type historyCheck struct {
 
 // Check checks the history in directory. An error means that it is unreadable.
 func Check(directory string, limits Limits) (*Report, error) {
-	manifest, err := readManifest(directory)
+	manifest, err := ReadManifest(directory)
 	if err != nil {
 		return nil, err
+	}
+	if manifest.LacksFinalState {
+		return nil, fmt.Errorf("the history in %s lacks the final replays; start its nodes and run realmlog-check -complete", directory)
 	}
 	c := &historyCheck{
 		Report:    &Report{Violations: map[Promise][]string{}, Counts: map[string]int{"faults": len(manifest.Faults)}},

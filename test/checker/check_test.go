@@ -265,3 +265,11 @@ func TestEveryCheckFailsOnABadHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryWithoutFinalStateIsNotChecked(t *testing.T) {
+	writer, err := NewWriter(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, writer.Close(Manifest{LacksFinalState: true}))
+	_, err = Check(writer.Directory, DefaultLimits)
+	require.ErrorContains(t, err, "lacks the final replays")
+}

@@ -24,6 +24,8 @@ const (
 	SectionOperations Section = "operations"
 	// SectionMerged has the Operations that read the realm's merged order, in order of return.
 	SectionMerged Section = "merged"
+	// SectionFinalReplays continues SectionMerged with the whole replay of each node after the load.
+	SectionFinalReplays Section = "final"
 	// SectionOrder has the Spans of the merged order, read after all operations.
 	SectionOrder Section = "order"
 	// SectionLog has the realm's LogEvents, read after the SectionOrder of all realms.
@@ -73,17 +75,19 @@ func (w *Writer) Write(realm string, section Section, record any) {
 	}
 }
 
-// Close completes the history with manifest. No Write may be in progress.
+// Close completes the sections written so far and saves manifest. No Write may be in progress. Other sections may follow.
 func (w *Writer) Close(manifest Manifest) error {
 	encoded, err := json.MarshalIndent(manifest, "", " ")
 	for _, entry := range w.files.Range {
 		output := entry.(*sectionFile)
 		err = errors.Join(err, cmp.Or(output.err, output.compressor.Close(), output.file.Close()))
 	}
+	w.files.Clear()
 	return errors.Join(err, os.WriteFile(filepath.Join(w.Directory, manifestFileName), encoded, 0o644))
 }
 
-func readManifest(directory string) (manifest Manifest, err error) {
+// ReadManifest returns the manifest of the history in directory.
+func ReadManifest(directory string) (manifest Manifest, err error) {
 	encoded, err := os.ReadFile(filepath.Join(directory, manifestFileName))
 	if err == nil {
 		err = json.Unmarshal(encoded, &manifest)

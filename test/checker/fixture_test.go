@@ -180,5 +180,5 @@ func writeMergedOrder(writer *Writer, realm string, order, finalReplay []api.Eve
 		writer.Write(realm, SectionOrder, span)
 	}
 	replay := &Replay{FinalNode: realm, Cursor: api.Cursor(len(finalReplay)), Spans: AppendSpans(nil, assignCursors(finalReplay)...)}
-	writer.Write(realm, SectionMerged, Operation{Realm: realm, Call: time.Hour, Return: time.Hour, Replay: replay})
+	writer.Write(realm, SectionFinalReplays, Operation{Realm: realm, Call: time.Hour, Return: time.Hour, Replay: replay})
 }

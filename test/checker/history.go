@@ -29,6 +29,10 @@ type Manifest struct {
 	Faults []Fault `json:"faults"`
 	// GrantedPrefixes select the streams that the user of a restricted Operation may read and append to.
 	GrantedPrefixes []string `json:"granted_prefixes,omitzero"`
+	// HTTPAddresses has the HOST:PORT of every node.
+	HTTPAddresses []string `json:"http_addresses,omitzero"`
+	// LacksFinalState is true until the sections that are read after the load are complete.
+	LacksFinalState bool `json:"lacks_final_state,omitzero"`
 }
 
 // Realm names the nodes of a realm and the origins that it must mirror.

@@ -28,13 +28,19 @@ func (h *historyCheck) checkMergedOrder(realm Realm) error {
 	if err := readSection(h.directory, realm.Name, SectionOrder, c.addSpan); err != nil {
 		return err
 	}
-	err := readSection(h.directory, realm.Name, SectionMerged, func(operation *Operation) {
-		if c.checkOutcome(operation, false); operation.Error == nil {
-			c.checkReplay(operation)
+	for _, section := range []Section{SectionMerged, SectionFinalReplays} {
+		if err := readSection(h.directory, realm.Name, section, c.checkOperation); err != nil {
+			return err
 		}
-	})
+	}
 	c.checkDelivery()
-	return err
+	return nil
+}
+
+func (c *mergedCheck) checkOperation(operation *Operation) {
+	if c.checkOutcome(operation, false); operation.Error == nil {
+		c.checkReplay(operation)
+	}
 }
 
 func (c *mergedCheck) addSpan(span *Span) {

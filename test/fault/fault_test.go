@@ -34,6 +34,7 @@ func init() {
 	flag.BoolVar(&soakPlan.hasRandomTopology, "random-topology", true, "add random links and mirrors between sites")
 	flag.DurationVar(&soakPlan.faultInterval, "fault-interval", 4*time.Second, "longest time between two faults of one realm")
 	flag.DurationVar(&soakPlan.linkOutage, "link-outage", 40*time.Second, "longest outage of a link")
+	flag.DurationVar(&soakPlan.idleDuration, "idle", 0, "time without load after the final replays; the usage of its last third is logged")
 	flag.DurationVar(&soakPlan.settleTimeout, "settle-timeout", 5*time.Minute, "time for all nodes to be ready and current, before and after the load")
 }
 

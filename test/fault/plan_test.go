@@ -52,7 +52,7 @@ type plan struct {
 	// extendedRate, if positive, enables TLS and a traffic.ExtendedWorkload of that rate.
 	extendedRate float64
 
-	duration, faultInterval, linkOutage, settleTimeout time.Duration
+	duration, faultInterval, linkOutage, settleTimeout, idleDuration time.Duration
 }
 
 func (p plan) hasClass(class string) bool { return slices.Contains(p.faultClasses, class) }
@@ -88,18 +88,20 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 		options.CertificateDirectory = configureExtendedLoad(t, p, &config)
 	}
 	i := &injector{plan: p, t: t, local: harness.Start(t, options), links: config.Links}
-	i.startSession(config)
+	directory := i.startSession(config)
 
-	faultError := i.runSources(random)
-	finishing, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	if faultError != nil {
-		// A fault may still be active, so the fleet cannot settle.
-		cancel()
-	}
-	report, err := i.session.Finish(finishing, p.settleTimeout, checker.DefaultLimits)
-	require.NoError(t, errors.Join(faultError, i.local.CheckCrashes()))
+	stopUsageLog := i.startUsageLog()
+	err := i.recordHistory(random)
+	stopUsageLog()
 	require.NoError(t, err)
+	if p.idleDuration > 0 {
+		i.logProgress("idle: " + measureIdleUsage(t, i.local, p.idleDuration).String())
+	}
+	// The check gets the cores and the memory of the nodes.
+	i.local.Close(0)
+	report, err := checker.Check(directory, checker.DefaultLimits)
+	require.NoError(t, err)
+	i.logProgress("the history is checked")
 	require.NoError(t, report.Err())
 	encoded, err := json.Marshal(report)
 	require.NoError(t, err)
@@ -107,7 +109,23 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	return report
 }
 
-func (i *injector) startSession(config traffic.Config) {
+func (i *injector) recordHistory(random *rand.Rand) error {
+	faultError := i.runSources(random)
+	ctx, cancel := context.WithCancel(i.t.Context())
+	defer cancel()
+	if faultError != nil {
+		// A fault may still be active, so the fleet cannot settle.
+		cancel()
+	}
+	return errors.Join(faultError, i.session.CompleteHistory(ctx, i.settleTimeout), i.local.CheckCrashes())
+}
+
+func (i *injector) logProgress(step string) {
+	i.t.Logf("after %v: %s", i.session.Elapsed().Round(time.Second), step)
+}
+
+// startSession returns the directory of the history.
+func (i *injector) startSession(config traffic.Config) string {
 	directory, err := os.MkdirTemp("", "realmlog-history-")
 	require.NoError(i.t, err)
 	i.t.Cleanup(func() {
@@ -117,7 +135,8 @@ func (i *injector) startSession(config traffic.Config) {
 			require.NoError(i.t, os.RemoveAll(directory))
 		}
 	})
-	config.Directory = directory
+	i.t.Logf("fleet in %s, history in %s", i.local.Directory(), directory)
+	config.Directory, config.ReportProgress = directory, i.logProgress
 	for _, node := range i.local.Nodes() {
 		config.HTTPAddresses = append(config.HTTPAddresses, node.HTTPAddress)
 	}
@@ -125,6 +144,7 @@ func (i *injector) startSession(config traffic.Config) {
 		i.session, err = traffic.Start(ctx, config)
 		return err
 	}))
+	return directory
 }
 
 func (i *injector) listSources() (sources []faultSource) {

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -12,6 +13,64 @@ import (
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/checker"
 )
+
+// Finish is CompleteHistory followed by the check. The error does not include the violations in the report.
+func (s *Session) Finish(ctx context.Context, settleTimeout time.Duration, limits checker.Limits) (*checker.Report, error) {
+	if err := s.CompleteHistory(ctx, settleTimeout); err != nil {
+		return nil, err
+	}
+	return checker.Check(s.history.Directory, limits)
+}
+
+// CompleteHistory stops the load and saves its operations. It then waits up to settleTimeout until all
+// nodes are ready, all builds have ended and all mirrors are current, and records what every node replays.
+func (s *Session) CompleteHistory(ctx context.Context, settleTimeout time.Duration) error {
+	defer s.closeClients()
+	s.manifest.LoadEnd, s.manifest.LacksFinalState = s.Elapsed(), true
+	s.cancelLoops()
+	s.loops.Wait()
+	if err := s.history.Close(s.manifest); err != nil {
+		return err
+	}
+	s.reportProgress("the load has ended")
+	if err := s.waitUntilSettled(ctx, settleTimeout); err != nil {
+		return err
+	}
+	return s.saveFinalState(ctx)
+}
+
+// CompleteSavedHistory repeats the end of CompleteHistory for the history in config.Directory, whose nodes must be running.
+func CompleteSavedHistory(ctx context.Context, config Config, settleTimeout time.Duration) error {
+	s, err := newSession(config)
+	if err != nil {
+		return err
+	}
+	defer s.closeClients()
+	if s.manifest, err = checker.ReadManifest(config.Directory); err != nil {
+		return err
+	}
+	if !s.manifest.LacksFinalState {
+		return fmt.Errorf("the history in %s is already complete", config.Directory)
+	}
+	s.history = &checker.Writer{Directory: config.Directory}
+	settling, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	if err := s.connectRealms(settling, s.manifest.HTTPAddresses); err != nil {
+		return err
+	}
+	return s.saveFinalState(ctx)
+}
+
+func (s *Session) saveFinalState(ctx context.Context) error {
+	s.reportProgress("all nodes are ready and current")
+	// The manifest of a complete history is written only once all its files are.
+	if err := errors.Join(s.recordFinalState(ctx), s.history.Close(s.manifest)); err != nil {
+		return err
+	}
+	s.reportProgress("the final logs are recorded")
+	s.manifest.LacksFinalState = false
+	return s.history.Close(s.manifest)
+}
 
 // waitUntilSettled waits twice, because a request from another realm can start builds in a realm that had none left.
 func (s *Session) waitUntilSettled(ctx context.Context, timeout time.Duration) error {
@@ -49,8 +108,8 @@ func (s *Session) waitForReplication(ctx context.Context) error {
 }
 
 func (r *realm) checkReplication(ctx context.Context, ends map[string]api.Position) error {
-	for _, node := range r.nodeClients {
-		status, err := node.Status(ctx)
+	for _, node := range r.nodeHTTPAPIs {
+		status, err := node.fetchStatus(ctx)
 		if err != nil {
 			return err
 		}
@@ -68,12 +127,17 @@ func (r *realm) checkReplication(ctx context.Context, ends map[string]api.Positi
 
 // recordFinalState reads each reference after everything that is compared with it, because logs may still grow.
 func (s *Session) recordFinalState(ctx context.Context) error {
-	for _, record := range []func(context.Context, *realm) error{s.recordFinalReplays, s.recordMergedOrder, s.recordLog} {
-		if err := s.visitRealms(ctx, record); err != nil {
+	err := s.visitRealms(ctx, func(ctx context.Context, local *realm) error {
+		if err := s.recordFinalReplays(ctx, local); err != nil {
 			return err
 		}
+		return s.recordMergedOrder(ctx, local)
+	})
+	if err != nil {
+		return err
 	}
-	return nil
+	s.reportProgress("every node has replayed its realm's merged order")
+	return s.visitRealms(ctx, s.recordLog)
 }
 
 func (s *Session) recordFinalReplays(ctx context.Context, local *realm) error {

@@ -59,6 +59,8 @@ type realm struct {
 	// client discovers nodes and retries. nodeClients, parallel to Nodes, retry on one node.
 	client      *client.Client
 	nodeClients []*client.Client
+	// nodeHTTPAPIs is parallel to Nodes.
+	nodeHTTPAPIs []httpStore
 	// singleAttemptEndpoints has the gRPC and HTTP API of each node.
 	singleAttemptEndpoints []endpoint
 	// extendedEndpoints has each interface of each node for each user.
@@ -100,7 +102,6 @@ func (s *Session) connectRealms(ctx context.Context, httpAddresses []string) err
 		}
 	}
 	for _, local := range s.realms {
-		s.manifest.Realms = append(s.manifest.Realms, local.Realm)
 		for _, name := range local.Mirrors {
 			if origin := s.realmsByName[name]; origin != nil {
 				local.origins = append(local.origins, origin)
@@ -126,7 +127,7 @@ func (s *Session) connectNode(ctx context.Context, httpAddress string) error {
 	if err != nil {
 		return err
 	}
-	local.Nodes = append(local.Nodes, status.Node)
+	local.Nodes, local.nodeHTTPAPIs = append(local.Nodes, status.Node), append(local.nodeHTTPAPIs, httpAPI)
 	for _, mirror := range status.Mirrors {
 		if !slices.Contains(local.Mirrors, mirror.Realm) {
 			local.Mirrors = append(local.Mirrors, mirror.Realm)

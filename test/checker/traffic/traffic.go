@@ -5,7 +5,6 @@ package traffic
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -44,6 +43,8 @@ type Config struct {
 	Admin login.Settings
 	// Extended is a second load, if its rate is positive.
 	Extended ExtendedWorkload
+	// ReportProgress, unless nil, is called after each step that follows the load.
+	ReportProgress func(step string)
 }
 
 // Session is a running, recorded load. Methods other than Finish are safe for concurrent use.
@@ -57,6 +58,7 @@ type Session struct {
 	realmsByName    map[string]*realm
 	hqForwards      *rate.Limiter
 	lastOperationID atomic.Uint64
+	reportProgress  func(step string)
 	cancelLoops     context.CancelFunc
 	loops           sync.WaitGroup
 
@@ -65,18 +67,30 @@ type Session struct {
 	manifest      checker.Manifest
 }
 
+func newSession(config Config) (s *Session, err error) {
+	s = &Session{
+		workload: config.Workload, extended: config.Extended, admin: config.Admin, realmsByName: map[string]*realm{},
+		hqForwards: rate.NewLimiter(cmp.Or(rate.Limit(config.HQForwardsPerSecond), rate.Inf), 1), reportProgress: config.ReportProgress,
+	}
+	if s.reportProgress == nil {
+		s.reportProgress = func(string) {}
+	}
+	s.credentials, err = login.Load(config.Admin)
+	return s, err
+}
+
 // Start waits until all nodes are ready, and starts the load. The parameter ctx covers the start only.
-func Start(ctx context.Context, config Config) (_ *Session, err error) {
+func Start(ctx context.Context, config Config) (*Session, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	s := &Session{workload: config.Workload, extended: config.Extended, admin: config.Admin, realmsByName: map[string]*realm{}}
-	s.hqForwards = rate.NewLimiter(cmp.Or(rate.Limit(config.HQForwardsPerSecond), rate.Inf), 1)
-	s.manifest = checker.Manifest{
-		Scope: cmp.Or(config.Scope, "check-"+strconv.FormatInt(time.Now().UnixMicro(), 36)), Links: config.Links, GrantedPrefixes: config.Extended.GrantedPrefixes,
-	}
-	if s.credentials, err = login.Load(config.Admin); err != nil {
+	s, err := newSession(config)
+	if err != nil {
 		return nil, err
+	}
+	s.manifest = checker.Manifest{
+		Scope: cmp.Or(config.Scope, "check-"+strconv.FormatInt(time.Now().UnixMicro(), 36)), Links: config.Links,
+		HTTPAddresses: config.HTTPAddresses, GrantedPrefixes: config.Extended.GrantedPrefixes,
 	}
 	if s.history, err = checker.NewWriter(config.Directory); err != nil {
 		return nil, err
@@ -181,27 +195,12 @@ func (s *Session) endOperation(operation *checker.Operation, origin string, err 
 	if err != nil {
 		operation.Error = api.AsError(err, api.CodeInternal)
 	}
-	if origin == "" {
-		s.history.Write(operation.Realm, checker.SectionMerged, operation)
-	} else {
+	switch {
+	case origin != "":
 		s.history.Write(origin, checker.SectionOperations, operation)
+	case operation.Replay.FinalNode != "":
+		s.history.Write(operation.Realm, checker.SectionFinalReplays, operation)
+	default:
+		s.history.Write(operation.Realm, checker.SectionMerged, operation)
 	}
-}
-
-// Finish stops the load, waits up to settleTimeout until all nodes are ready, all
-// builds have ended and all mirrors are current, records what every node replays,
-// and checks the history. The error does not include the violations in the report.
-func (s *Session) Finish(ctx context.Context, settleTimeout time.Duration, limits checker.Limits) (*checker.Report, error) {
-	s.manifest.LoadEnd = s.Elapsed()
-	s.cancelLoops()
-	s.loops.Wait()
-	err := s.waitUntilSettled(ctx, settleTimeout)
-	if err == nil {
-		err = s.recordFinalState(ctx)
-	}
-	s.closeClients()
-	if err := errors.Join(err, s.history.Close(s.manifest)); err != nil {
-		return nil, err
-	}
-	return checker.Check(s.history.Directory, limits)
 }

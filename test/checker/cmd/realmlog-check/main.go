@@ -3,6 +3,7 @@
 //
 //	realmlog-check -endpoints host1:7401,host2:7401,host3:7401 -duration 5m -history DIRECTORY
 //	realmlog-check -history DIRECTORY    # checks a recorded history again
+//	realmlog-check -history DIRECTORY -complete    # first repeats final replays that were interrupted
 //
 // The events that it appends are permanent, so use it on test realms only. It
 // prints the report as JSON, and exits with status 1 after a violation or an error.
@@ -33,6 +34,7 @@ type options struct {
 	traffic.Config
 	endpoints               string
 	duration, settleTimeout time.Duration
+	completesHistory        bool
 	limits                  checker.Limits
 }
 
@@ -45,6 +47,8 @@ func main() {
 	flag.DurationVar(&o.settleTimeout, "settle-timeout", 5*time.Minute, "time for all nodes to be ready and current, before and after the load")
 	flag.DurationVar(&o.limits.MaxUnavailability, "max-unavailability", o.limits.MaxUnavailability, "longest time without an acknowledgement; include the longest loss of a majority")
 	flag.DurationVar(&o.limits.MaxClockError, "max-clock-error", o.limits.MaxClockError, "largest distance of a commit time from this machine's clock")
+	flag.BoolVar(&o.completesHistory, "complete", false, "record the final replays that -history lacks, from its running nodes, before the check")
+	o.ReportProgress = func(step string) { slog.Info(step) }
 	flag.Parse()
 	if err := runCheck(o); err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -59,6 +63,10 @@ func runCheck(o options) (err error) {
 		return fmt.Errorf("unexpected argument %q; see -help", flag.Arg(0))
 	case o.Directory == "":
 		return errors.New("-history is required; see -help")
+	case o.completesHistory:
+		if err = traffic.CompleteSavedHistory(context.Background(), o.Config, o.settleTimeout); err == nil {
+			report, err = checker.Check(o.Directory, o.limits)
+		}
 	case o.endpoints == "":
 		report, err = checker.Check(o.Directory, o.limits)
 	default:
@@ -82,6 +90,5 @@ func recordAndCheck(o options) (*checker.Report, error) {
 	slog.Info("the load has started", "seed", o.Seed, "duration", o.duration)
 	_ = notify.Sleep(loading, o.duration)
 	restoreSignals()
-	slog.Info("the load has ended; waiting until all nodes are ready and current", "timeout", o.settleTimeout)
 	return session.Finish(context.Background(), o.settleTimeout, o.limits)
 }
