@@ -37,6 +37,20 @@ func TestClientFindsTheLeaderFromAnyFormOfAddress(t *testing.T) {
 	}
 }
 
+func TestHTTPEndpointIsNotDialedAgainWhileItsNodeIsReady(t *testing.T) {
+	t.Parallel()
+	realm := startFakeRealm(t, "site", nil)
+	follower := realm.nodes[1]
+	waitForNode(t, openClient(t, client.Config{Endpoints: []string{realm.members[1].HTTPAddress}, DisableDiscovery: true}), "node-1")
+	countConnectionsAfterProbes := func() int64 {
+		expectedCount := follower.statusCount.Load() + 2
+		require.Eventually(t, func() bool { return follower.statusCount.Load() >= expectedCount }, time.Minute, 10*time.Millisecond)
+		return follower.httpConnectionCount.Load()
+	}
+	initialCount := countConnectionsAfterProbes()
+	require.Equal(t, initialCount, countConnectionsAfterProbes())
+}
+
 func TestInvalidConfigurationsAreRefused(t *testing.T) {
 	for _, config := range []client.Config{
 		{},

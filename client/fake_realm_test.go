@@ -33,6 +33,8 @@ type fakeRealm struct {
 }
 
 type fakeNode struct {
+	httpConnectionCount, statusCount atomic.Int64
+
 	service.Backend
 	realm *fakeRealm
 	index int
@@ -51,7 +53,12 @@ func startFakeRealm(t *testing.T, name string, script appendScript) *fakeRealm {
 		server := grpcapi.NewServer(grpcapi.Config{Backend: node})
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
-		httpServer := httptest.NewServer(httpapi.NewHandler(httpapi.Config{Backend: node}))
+		httpServer := httptest.NewUnstartedServer(httpapi.NewHandler(httpapi.Config{Backend: node}))
+		httpServer.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+			node.httpConnectionCount.Add(1)
+			return ctx
+		}
+		httpServer.Start()
 		t.Cleanup(httpServer.Close)
 		realm.nodes = append(realm.nodes, node)
 		realm.members = append(realm.members, api.Member{Name: fmt.Sprint("node-", index), GRPCAddress: address, HTTPAddress: httpServer.Listener.Addr().String()})
@@ -62,6 +69,7 @@ func startFakeRealm(t *testing.T, name string, script appendScript) *fakeRealm {
 func (n *fakeNode) Status(ctx context.Context) (api.Status, error) { return n.BriefStatus(ctx) }
 
 func (n *fakeNode) BriefStatus(context.Context) (api.Status, error) {
+	n.statusCount.Add(1)
 	term, members := n.realm.term.Load(), n.realm.members
 	status := api.Status{Realm: n.realm.name, Node: members[n.index].Name, State: api.StateFollower, Leader: members[term%3].Name, Term: term, Ready: true, Members: members}
 	if status.Node == status.Leader {

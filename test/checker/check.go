@@ -44,6 +44,9 @@ func Check(directory string, limits Limits) (*Report, error) {
 	if manifest.LacksFinalState {
 		return nil, fmt.Errorf("the history in %s lacks the final replays; start its nodes and run realmlog-check -complete", directory)
 	}
+	if len(manifest.Realms) == 0 {
+		return nil, fmt.Errorf("the manifest in %s names no realm", directory)
+	}
 	c := &historyCheck{
 		Report:    &Report{Violations: map[Promise][]string{}, Counts: map[string]int{"faults": len(manifest.Faults)}},
 		directory: directory, manifest: manifest, limits: limits, topology: newTopology(manifest), logs: map[string]*realmLog{},

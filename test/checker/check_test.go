@@ -266,10 +266,12 @@ func TestEveryCheckFailsOnABadHistory(t *testing.T) {
 	}
 }
 
-func TestHistoryWithoutFinalStateIsNotChecked(t *testing.T) {
-	writer, err := NewWriter(t.TempDir())
-	require.NoError(t, err)
-	require.NoError(t, writer.Close(Manifest{LacksFinalState: true}))
-	_, err = Check(writer.Directory, DefaultLimits)
-	require.ErrorContains(t, err, "lacks the final replays")
+func TestIncompleteManifestIsAnError(t *testing.T) {
+	for expected, manifest := range map[string]Manifest{"lacks the final replays": {LacksFinalState: true}, "names no realm": {}} {
+		writer, err := NewWriter(t.TempDir())
+		require.NoError(t, err)
+		require.NoError(t, writer.Close(manifest))
+		_, err = Check(writer.Directory, DefaultLimits)
+		require.ErrorContains(t, err, expected)
+	}
 }

@@ -102,6 +102,9 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 		s.closeClients()
 		return nil, err
 	}
+	for _, local := range s.realms {
+		s.manifest.Realms = append(s.manifest.Realms, local.Realm)
+	}
 	config.assignWorkloads(s.realms)
 	ctx, s.cancelLoops = context.WithCancel(context.WithoutCancel(ctx))
 	s.manifest.Start = time.Now()
