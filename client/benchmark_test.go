@@ -14,6 +14,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
 	"github.com/kolvana/realmlog/internal/server/service"
 	"github.com/kolvana/realmlog/internal/workload"
@@ -30,8 +31,10 @@ func (b constantBackend) BriefStatus(context.Context) (api.Status, error) {
 	return api.Status{Realm: "site-01", State: api.StateLeader}, nil
 }
 
-func (b constantBackend) AppendAsync(_ context.Context, _ []api.StreamAppend, done api.AppendCallback) {
-	done(b.results, nil)
+func (b constantBackend) AppendAsync(_ context.Context, requests []event.AppendRequest, done event.OutcomeHandler) {
+	for _, request := range requests {
+		done(request.Tag, b.results, nil)
+	}
 }
 
 func (b constantBackend) ReadEvents(_ context.Context, request api.ReadEventsRequest) (api.EventPage, error) {

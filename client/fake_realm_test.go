@@ -13,6 +13,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
 	"github.com/kolvana/realmlog/internal/server/httpapi"
@@ -78,8 +79,12 @@ func (n *fakeNode) BriefStatus(context.Context) (api.Status, error) {
 	return status, nil
 }
 
-func (n *fakeNode) AppendAsync(_ context.Context, appends []api.StreamAppend, done api.AppendCallback) {
-	n.realm.script(n, appends, done)
+func (n *fakeNode) AppendAsync(_ context.Context, requests []event.AppendRequest, done event.OutcomeHandler) {
+	for _, request := range requests {
+		// Scripts keep parts of a request, whose memory the server reuses.
+		appends, _ := event.DecodeAppends(event.EncodeAppends(nil, request.Appends), nil)
+		n.realm.script(n, appends, done.BindTag(request.Tag))
+	}
 }
 
 func openClient(t *testing.T, config client.Config) *client.Client {

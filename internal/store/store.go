@@ -15,6 +15,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -171,15 +172,22 @@ func (s *Store) Consensus() *consensus.Node { return s.consensus }
 // OwnLog returns the realm's own log. On a confirmed node it holds committed events only.
 func (s *Store) OwnLog() *storage.Log { return s.machine.OwnLog() }
 
-// Append validates and proposes an append to streams of this realm, and passes
-// the outcome to done, perhaps before it returns. It does not keep appends.
+// Append is AppendAll for one request.
 func (s *Store) Append(appends []api.StreamAppend, done api.AppendCallback) {
-	if err := machine.ValidateAppend(s.config.Realm, appends); err != nil {
-		done(nil, err)
-	} else if err := s.reserve.CheckAdmission(); err != nil {
-		done(nil, err)
-	} else {
-		s.consensus.Propose(machine.NewProposal(machine.EncodeAppend(appends), done))
+	s.AppendAll([]event.AppendRequest{{Appends: appends}}, event.IgnoreTag(done))
+}
+
+// AppendAll validates and proposes independent appends to streams of this realm, and passes each
+// outcome to done, perhaps before it returns. It may overwrite the items of requests, and does not keep them.
+func (s *Store) AppendAll(requests []event.AppendRequest, done event.OutcomeHandler) {
+	requests = event.FilterRequests(requests, done, func(appends []api.StreamAppend) error {
+		if err := machine.ValidateAppend(s.config.Realm, appends); err != nil {
+			return err
+		}
+		return s.reserve.CheckAdmission()
+	})
+	if len(requests) > 0 {
+		s.consensus.Propose(machine.NewAppendProposals(requests, done)...)
 	}
 }
 

@@ -143,16 +143,23 @@ func ToAppendResults(results []api.AppendResult, scratch []*pb.AppendResult) []*
 	return messages
 }
 
-// AddOutcome adds the outcome of request number sequence to batch, reusing
-// messages within its capacity. An unclassified err is an unknown outcome.
-func AddOutcome(batch *pb.AppendOutcomeBatch, sequence uint64, results []api.AppendResult, err error) {
-	count := len(batch.Outcomes)
-	batch.Outcomes = slices.Grow(batch.Outcomes, 1)[:count+1]
-	outcome := resizeMessages(batch.Outcomes[count:], 1)[0]
+// OutcomeEncoder encodes the outcomes of appends without allocating. It is not safe for concurrent use.
+type OutcomeEncoder struct{ outcome pb.AppendOutcome }
+
+// AppendOutcome extends the AppendOutcomeBatch in batch by the outcome of request
+// number sequence. An unclassified err is an unknown outcome.
+func (e *OutcomeEncoder) AppendOutcome(batch Encoded, sequence uint64, results []api.AppendResult, err error) Encoded {
+	const outcomesField = 1
+	outcome := &e.outcome
 	outcome.Sequence, outcome.Results, outcome.Error = sequence, ToAppendResults(results, outcome.Results), nil
 	if err != nil {
 		outcome.Error = ToError(api.AsError(err, api.CodeOutcomeUnknown))
 	}
+	size := outcome.SizeVT()
+	batch = protowire.AppendVarint(protowire.AppendTag(batch, outcomesField, protowire.BytesType), uint64(size))
+	batch = slices.Grow(batch, size)[:len(batch)+size]
+	_, _ = outcome.MarshalToSizedBufferVT(batch) // It fills the end of batch, and no field of an outcome can fail.
+	return batch
 }
 
 // FromOutcome converts outcome. The caller sets Stream in each result.

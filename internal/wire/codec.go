@@ -2,6 +2,8 @@
 package wire
 
 import (
+	"slices"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -17,6 +19,9 @@ const (
 
 // Encoded is a message in protobuf wire format, which Codec passes through.
 type Encoded []byte
+
+// ReusedBuffer receives each encoded message into the memory of the previous one.
+type ReusedBuffer struct{ Encoded }
 
 // Codec is the standard protobuf codec without reflection. The strings and byte
 // slices of a decoded message share one allocation that is never reused.
@@ -63,6 +68,10 @@ func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
 	switch message := message.(type) {
 	case *Encoded:
 		*message = joinBuffers(data)
+		return nil
+	case *ReusedBuffer:
+		message.Encoded = slices.Grow(message.Encoded[:0], data.Len())[:data.Len()]
+		data.CopyTo(message.Encoded)
 		return nil
 	case *pb.AppendRequest:
 		return decodeBounded(joinBuffers(data), nestingPath[1:], message)

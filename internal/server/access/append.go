@@ -7,6 +7,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -37,16 +38,12 @@ func (b backend) Append(ctx context.Context, appends ...api.StreamAppend) ([]api
 	return results, redactConflict(principal, err)
 }
 
-func (b backend) AppendAsync(ctx context.Context, appends []api.StreamAppend, done api.AppendCallback) {
+func (b backend) AppendAsync(ctx context.Context, requests []event.AppendRequest, done event.OutcomeHandler) {
 	principal := auth.PrincipalFrom(ctx)
-	switch err := authorizeAppend(principal, appends); {
-	case err != nil:
-		done(nil, err)
-	case principal.Allows(auth.RoleRead, ""):
-		b.inner.AppendAsync(ctx, appends, done)
-	default:
-		b.inner.AppendAsync(ctx, appends, func(results []api.AppendResult, err error) { done(results, redactConflict(principal, err)) })
-	}
+	requests = event.FilterRequests(requests, done, func(appends []api.StreamAppend) error { return authorizeAppend(principal, appends) })
+	b.inner.AppendAsync(ctx, requests, func(tag uint64, results []api.AppendResult, err error) {
+		done(tag, results, redactConflict(principal, err))
+	})
 }
 
 // authorizeAppend treats a condition as a read, because its result has the
@@ -73,8 +70,8 @@ func selectWriteRole(part api.StreamAppend) auth.Role {
 		return auth.RoleAppend
 	}
 	kind, _ := model.SplitStream(part.Stream)
-	for _, event := range part.Events {
-		if !slices.Contains(workerEventTypes[kind], event.Type) || event.Seal && kind != model.KindRun {
+	for _, added := range part.Events {
+		if !slices.Contains(workerEventTypes[kind], added.Type) || added.Seal && kind != model.KindRun {
 			return auth.RoleAdmin
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/server/service"
 	"github.com/kolvana/realmlog/internal/wire"
 )
@@ -16,9 +17,14 @@ import (
 const (
 	// maxUnansweredResults bounds the results that one stream owes its client.
 	maxUnansweredResults = 32_768
-	// scratchLifetimeBytes is the input after which reused messages are dropped,
-	// because they retain earlier input.
+	// scratchLifetimeBytes is the input after which the reused buffer and messages
+	// are dropped, because each grows to its largest use.
 	scratchLifetimeBytes = 8 << 20
+	// maxGroupWeight is the count of results from which a group of requests is started.
+	maxGroupWeight = 256
+	// The tag of a request has its sequence number, and its weight in the low weightBits.
+	weightBits = 14
+	_          = uint(1<<weightBits - 1 - api.MaxAppendEvents)
 )
 
 // appendStream serves one AppendStream call. One goroutine starts each received
@@ -33,8 +39,10 @@ type appendStream struct {
 	// outcomesReady is signaled when outcomes becomes non-empty.
 	outcomesReady chan struct{}
 
-	mutex          sync.Mutex
-	outcomes       *pb.AppendOutcomeBatch
+	mutex   sync.Mutex
+	encoder wire.OutcomeEncoder
+	// outcomes is an AppendOutcomeBatch.
+	outcomes       wire.Encoded
 	outcomesWeight int64
 }
 
@@ -44,7 +52,6 @@ func newAppendStream(stream pb.Store_AppendStreamServer, backend service.Backend
 		backend:       backend,
 		resultBudget:  semaphore.NewWeighted(maxUnansweredResults),
 		outcomesReady: make(chan struct{}, 1),
-		outcomes:      &pb.AppendOutcomeBatch{},
 	}
 }
 
@@ -61,75 +68,93 @@ func (s *appendStream) run() error {
 		}
 		drained <- err
 	}()
-	batch := &pb.AppendOutcomeBatch{}
+	var batch wire.Encoded
 	for {
 		select {
 		case err := <-drained:
 			return err
 		case <-s.outcomesReady:
 		}
-		batch.Outcomes = batch.Outcomes[:0]
 		s.mutex.Lock()
 		weight := s.outcomesWeight
-		batch, s.outcomes, s.outcomesWeight = s.outcomes, batch, 0
+		batch, s.outcomes, s.outcomesWeight = s.outcomes, batch[:0], 0
 		s.mutex.Unlock()
-		if err := s.stream.Send(batch); err != nil {
+		if err := s.stream.SendMsg(batch); err != nil {
 			return err
 		}
 		s.resultBudget.Release(weight)
 	}
 }
 
+// requestScratch is the memory that consecutive messages reuse.
+type requestScratch struct {
+	buffer wire.ReusedBuffer
+	batch  pb.AppendBatch
+	// appends is parallel to the requests of a group.
+	appends   [][]api.StreamAppend
+	group     []event.AppendRequest
+	usedBytes int
+}
+
 func (s *appendStream) receiveBatches() error {
-	var (
-		sequence     uint64
-		batch        = &pb.AppendBatch{}
-		scratch      []api.StreamAppend
-		scratchBytes int
-	)
-	for {
-		var data wire.Encoded
-		err := s.stream.RecvMsg(&data)
-		if err != nil {
+	var sequence uint64
+	for scratch := new(requestScratch); ; {
+		if err := s.stream.RecvMsg(&scratch.buffer); err != nil {
 			return err
 		}
-		if err := wire.DecodeAppendBatch(data, batch); err != nil {
+		if err := wire.DecodeAppendBatch(scratch.buffer.Encoded, &scratch.batch); err != nil {
 			return wire.ToStatusError(err)
 		}
-		for _, request := range batch.Requests {
-			if scratch, err = s.startAppend(sequence, request, scratch); err != nil {
+		for requests := scratch.batch.Requests; len(requests) > 0; {
+			count, weight := measureGroup(requests)
+			if err := s.resultBudget.Acquire(s.stream.Context(), int64(weight)); err != nil {
 				return err
 			}
-			sequence++
+			s.startGroup(sequence, requests[:count], scratch)
+			sequence, requests = sequence+uint64(count), requests[count:]
 		}
-		if scratchBytes += len(data); scratchBytes > scratchLifetimeBytes {
-			batch, scratch, scratchBytes = &pb.AppendBatch{}, nil, 0
+		if scratch.usedBytes += len(scratch.buffer.Encoded); scratch.usedBytes > scratchLifetimeBytes {
+			scratch = new(requestScratch)
 		}
 	}
 }
 
-// startAppend returns scratch for the next call.
-func (s *appendStream) startAppend(sequence uint64, request *pb.AppendRequest, scratch []api.StreamAppend) ([]api.StreamAppend, error) {
-	ctx := s.stream.Context()
-	weight := int64(min(max(len(request.Appends), 1), api.MaxAppendEvents))
-	if err := s.resultBudget.Acquire(ctx, weight); err != nil {
-		return nil, err
-	}
-	done := func(results []api.AppendResult, err error) { s.addOutcome(sequence, weight, results, err) }
-	appends, err := wire.FromAppendRequest(request, scratch)
-	if err != nil {
-		done(nil, err)
-		return scratch, nil
-	}
-	s.backend.AppendAsync(ctx, appends, done)
-	return appends, nil
+// weighRequest returns the count of results for which request is charged.
+func weighRequest(request *pb.AppendRequest) int {
+	return min(max(len(request.Appends), 1), api.MaxAppendEvents)
 }
 
-func (s *appendStream) addOutcome(sequence uint64, weight int64, results []api.AppendResult, err error) {
+// measureGroup returns the count and total weight of the leading requests that are started together.
+func measureGroup(requests []*pb.AppendRequest) (count, weight int) {
+	for ; count < len(requests) && weight < maxGroupWeight; count++ {
+		weight += weighRequest(requests[count])
+	}
+	return count, weight
+}
+
+func (s *appendStream) startGroup(firstSequence uint64, requests []*pb.AppendRequest, scratch *requestScratch) {
+	scratch.group = scratch.group[:0]
+	for index, request := range requests {
+		if index == len(scratch.appends) {
+			scratch.appends = append(scratch.appends, nil)
+		}
+		tag := (firstSequence+uint64(index))<<weightBits | uint64(weighRequest(request))
+		appends, err := wire.FromAppendRequest(request, scratch.appends[index])
+		if err != nil {
+			s.addOutcome(tag, nil, err)
+			continue
+		}
+		scratch.appends[index], scratch.group = appends, append(scratch.group, event.AppendRequest{Tag: tag, Appends: appends})
+	}
+	s.backend.AppendAsync(s.stream.Context(), scratch.group, s.addOutcome)
+}
+
+// addOutcome encodes at once, because a refusal may refer to the reused memory of its request.
+func (s *appendStream) addOutcome(tag uint64, results []api.AppendResult, err error) {
 	s.mutex.Lock()
-	wasEmpty := len(s.outcomes.Outcomes) == 0
-	wire.AddOutcome(s.outcomes, sequence, results, err)
-	s.outcomesWeight += weight
+	wasEmpty := len(s.outcomes) == 0
+	s.outcomes = s.encoder.AppendOutcome(s.outcomes, tag>>weightBits, results, err)
+	s.outcomesWeight += int64(tag & (1<<weightBits - 1))
 	s.mutex.Unlock()
 	if wasEmpty {
 		// This never blocks: outcomes is emptied only after the previous signal was received.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
 	"github.com/kolvana/realmlog/internal/server/service"
 	"github.com/kolvana/realmlog/internal/wire"
@@ -35,11 +36,13 @@ func (b *countingBackend) Append(_ context.Context, appends ...api.StreamAppend)
 	return nil, &api.Error{Code: api.CodeWrongExpectedVersion, Stream: appends[0].Stream, CurrentVersion: new(api.Version(0))}
 }
 
-func (b *countingBackend) AppendAsync(_ context.Context, appends []api.StreamAppend, done api.AppendCallback) {
-	if b.callCount.Add(1); appends[0].Stream == "a/delayed" {
-		b.delayed <- done
-	} else {
-		done([]api.AppendResult{{Position: 7}}, nil)
+func (b *countingBackend) AppendAsync(_ context.Context, requests []event.AppendRequest, done event.OutcomeHandler) {
+	for _, request := range requests {
+		if b.callCount.Add(1); request.Appends[0].Stream == "a/delayed" {
+			b.delayed <- done.BindTag(request.Tag)
+		} else {
+			done(request.Tag, []api.AppendResult{{Position: 7}}, nil)
+		}
 	}
 }
 

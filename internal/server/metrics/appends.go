@@ -8,15 +8,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
-const (
-	// One append in samplingInterval is timed; see journal/monitoring.md. It is
-	// prime so that the samples do not align with a client's batches.
-	samplingInterval               = 17
-	notSampled       time.Duration = -1
-)
+// One append in samplingInterval is timed; see journal/monitoring.md. It is
+// prime so that the samples do not align with a client's batches.
+const samplingInterval = 17
 
 // serverErrorCodes start at 0, because rate() misses the increment that creates a series.
 var serverErrorCodes = []api.Code{
@@ -29,7 +27,7 @@ type AppendMeter struct {
 	outcomes              *prometheus.CounterVec
 	successes, duplicates prometheus.Counter
 	durations             prometheus.Histogram
-	startedCount          atomic.Uint64
+	outcomeCount          atomic.Uint64
 	// createdAt is the origin of start times: time.Since reads one clock, and time.Now two.
 	createdAt time.Time
 }
@@ -54,30 +52,23 @@ func NewAppendMeter(backend service.Backend) *AppendMeter {
 
 // Append implements api.Store.
 func (m *AppendMeter) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
-	start := m.sampleStartTime()
+	start := time.Since(m.createdAt)
 	results, err := m.Backend.Append(ctx, appends...)
 	m.recordOutcome(start, results, err)
 	return results, err
 }
 
 // AppendAsync implements service.Backend.
-func (m *AppendMeter) AppendAsync(ctx context.Context, appends []api.StreamAppend, done api.AppendCallback) {
-	start := m.sampleStartTime()
-	m.Backend.AppendAsync(ctx, appends, func(results []api.AppendResult, err error) {
+func (m *AppendMeter) AppendAsync(ctx context.Context, requests []event.AppendRequest, done event.OutcomeHandler) {
+	start := time.Since(m.createdAt)
+	m.Backend.AppendAsync(ctx, requests, func(tag uint64, results []api.AppendResult, err error) {
 		m.recordOutcome(start, results, err)
-		done(results, err)
+		done(tag, results, err)
 	})
 }
 
-func (m *AppendMeter) sampleStartTime() time.Duration {
-	if m.startedCount.Add(1)%samplingInterval != 1 {
-		return notSampled
-	}
-	return time.Since(m.createdAt)
-}
-
 func (m *AppendMeter) recordOutcome(start time.Duration, results []api.AppendResult, err error) {
-	if start != notSampled {
+	if m.outcomeCount.Add(1)%samplingInterval == 1 {
 		m.durations.Observe((time.Since(m.createdAt) - start).Seconds())
 	}
 	switch {

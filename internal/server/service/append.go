@@ -24,7 +24,9 @@ func (s *Service) Append(ctx context.Context, appends ...api.StreamAppend) ([]ap
 		err     error
 	}
 	outcomes := make(chan outcome, 1)
-	s.AppendAsync(ctx, appends, func(results []api.AppendResult, err error) { outcomes <- outcome{results, err} })
+	s.AppendAsync(ctx, []event.AppendRequest{{Appends: appends}}, func(_ uint64, results []api.AppendResult, err error) {
+		outcomes <- outcome{results, err}
+	})
 	select {
 	case outcome := <-outcomes:
 		return outcome.results, classifyWriteError(outcome.err)
@@ -34,16 +36,24 @@ func (s *Service) Append(ctx context.Context, appends ...api.StreamAppend) ([]ap
 }
 
 // AppendAsync implements Backend.
-func (s *Service) AppendAsync(ctx context.Context, appends []api.StreamAppend, done api.AppendCallback) {
-	if len(appends) > 0 {
-		if realm, _ := api.SplitStream(appends[0].Stream); realm == s.realm {
-			s.config.Store.Append(appends, done)
-			return
+func (s *Service) AppendAsync(ctx context.Context, requests []event.AppendRequest, done event.OutcomeHandler) {
+	localRequests := requests[:0]
+	for _, request := range requests {
+		if s.isLocal(request.Appends) {
+			localRequests = append(localRequests, request)
+		} else if err := s.startForward(ctx, request.Appends, done.BindTag(request.Tag)); err != nil {
+			done(request.Tag, nil, err)
 		}
 	}
-	if err := s.startForward(ctx, appends, done); err != nil {
-		done(nil, err)
+	s.config.Store.AppendAll(localRequests, done)
+}
+
+func (s *Service) isLocal(appends []api.StreamAppend) bool {
+	if len(appends) == 0 {
+		return false
 	}
+	realm, _ := api.SplitStream(appends[0].Stream)
+	return realm == s.realm
 }
 
 // startForward either returns a refusal or calls done later.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 )
 
 // Backend is what the APIs serve. Service implements it, and a decorator can
@@ -17,9 +18,10 @@ import (
 type Backend interface {
 	api.Store
 	api.Admin
-	// AppendAsync starts an append without blocking and calls done exactly once,
-	// possibly before it returns. It does not keep appends after it returns.
-	AppendAsync(ctx context.Context, appends []api.StreamAppend, done api.AppendCallback)
+	// AppendAsync starts appends without blocking and calls done exactly once for each,
+	// possibly before it returns. It may overwrite the items of requests. Neither it nor
+	// an outcome that it reports later refers to their memory.
+	AppendAsync(ctx context.Context, requests []event.AppendRequest, done event.OutcomeHandler)
 	// AssignCursors sets the Cursor of events of stream, by their Position, to that in the merged order.
 	AssignCursors(ctx context.Context, stream string, events []api.Event) error
 	// BriefStatus is Status without Mirrors and Links.
@@ -28,7 +30,7 @@ type Backend interface {
 
 // Store is the local realm's store. It validates requests itself.
 type Store interface {
-	Append(appends []api.StreamAppend, done api.AppendCallback)
+	AppendAll(requests []event.AppendRequest, done event.OutcomeHandler)
 	ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error)
 	ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error)
 	ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error)

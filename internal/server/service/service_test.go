@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
@@ -21,7 +22,7 @@ type isolatedStore struct {
 
 func (isolatedStore) Status() api.Status { return api.Status{Realm: "site-01"} }
 
-func (isolatedStore) Append([]api.StreamAppend, api.AppendCallback) {}
+func (isolatedStore) AppendAll([]event.AppendRequest, event.OutcomeHandler) {}
 
 func (s isolatedStore) ReadEvents(context.Context, api.ReadEventsRequest) (api.EventPage, error) {
 	if time.Now().Before(s.availableAt) {
@@ -52,7 +53,7 @@ func TestForwardedAppendIsCopiedAndItsUnclassifiedErrorIsUnknown(t *testing.T) {
 	shipper := failingShipper{forwarded: make(chan []api.StreamAppend)}
 	backend := service.New(service.Config{Store: isolatedStore{}, Shipper: shipper})
 	data, outcomes := []byte("original"), make(chan error, 1)
-	backend.AppendAsync(t.Context(), newAppend("hq/a", data), func(_ []api.AppendResult, err error) { outcomes <- err })
+	backend.AppendAsync(t.Context(), []event.AppendRequest{{Appends: newAppend("hq/a", data)}}, func(_ uint64, _ []api.AppendResult, err error) { outcomes <- err })
 	clear(data)
 	require.Equal(t, "original", string((<-shipper.forwarded)[0].Events[0].Data))
 	require.Equal(t, api.CodeOutcomeUnknown, api.CodeOf(<-outcomes))
@@ -62,7 +63,7 @@ func TestForwardingBeyondItsMemoryLimitIsRefused(t *testing.T) {
 	backend := service.New(service.Config{Store: isolatedStore{}, Shipper: failingShipper{}})
 	appends, outcomes := newAppend("hq/a", make([]byte, api.MaxEventBytes)), make(chan error, 128)
 	for range cap(outcomes) {
-		backend.AppendAsync(t.Context(), appends, func(_ []api.AppendResult, err error) { outcomes <- err })
+		backend.AppendAsync(t.Context(), []event.AppendRequest{{Appends: appends}}, func(_ uint64, _ []api.AppendResult, err error) { outcomes <- err })
 	}
 	require.Len(t, outcomes, 1)
 	require.Equal(t, api.CodeOverloaded, api.CodeOf(<-outcomes))

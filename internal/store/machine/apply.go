@@ -79,7 +79,7 @@ func (m *Machine) Apply(entries []core.Entry) error {
 	}
 	m.publish(b.state, current.mergeReader, Change{Events: b.events, Origins: b.changedHistories})
 	for _, outcome := range b.outcomes {
-		outcome.proposal.done(outcome.results, outcome.refusal)
+		outcome.proposal.done(outcome.proposal.tag, outcome.results, outcome.refusal)
 	}
 	return nil
 }

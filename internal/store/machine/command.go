@@ -2,9 +2,11 @@ package machine
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
 )
 
@@ -21,23 +23,49 @@ const (
 // Proposal is a command with the receiver of its outcome. It implements consensus.Proposal.
 type Proposal struct {
 	command []byte
-	done    api.AppendCallback
+	tag     uint64
+	done    event.OutcomeHandler
 }
 
 // NewProposal returns a proposal of command. The Machine calls done after the
 // effects of command are readable. Only an append has results.
 func NewProposal(command []byte, done api.AppendCallback) *Proposal {
-	return &Proposal{command: command, done: done}
+	return &Proposal{command: command, done: event.IgnoreTag(done)}
+}
+
+// NewAppendProposals returns a proposal for each request, which ValidateAppend must
+// have accepted. The count of allocations is independent of the count of requests.
+func NewAppendProposals(requests []event.AppendRequest, done event.OutcomeHandler) []core.Proposal {
+	byteCount := 0
+	for _, request := range requests {
+		byteCount += estimateCommandBytes(request.Appends)
+	}
+	buffer, storage, proposals := make([]byte, 0, byteCount), make([]Proposal, len(requests)), make([]core.Proposal, len(requests))
+	for index, request := range requests {
+		command := encodeAppendInto(buffer, request.Appends)
+		storage[index] = Proposal{command: slices.Clip(command), tag: request.Tag, done: done}
+		proposals[index], buffer = &storage[index], command[len(command):]
+	}
+	return proposals
 }
 
 // Command implements consensus.Proposal.
 func (p *Proposal) Command() []byte { return p.command }
 
 // Fail implements consensus.Proposal.
-func (p *Proposal) Fail(err error) { p.done(nil, err) }
+func (p *Proposal) Fail(err error) { p.done(p.tag, nil, err) }
 
 // EncodeAppend returns the command for an append that ValidateAppend has accepted.
 func EncodeAppend(appends []api.StreamAppend) []byte {
+	return encodeAppendInto(make([]byte, 0, estimateCommandBytes(appends)), appends)
+}
+
+func encodeAppendInto(buffer []byte, appends []api.StreamAppend) []byte {
+	return event.EncodeAppends(append(buffer, commandAppend), appends)
+}
+
+// estimateCommandBytes returns an upper bound of the size of the command for appends.
+func estimateCommandBytes(appends []api.StreamAppend) int {
 	const framingBytes = 14
 	size := framingBytes
 	for partIndex := range appends {
@@ -48,7 +76,7 @@ func EncodeAppend(appends []api.StreamAppend) []byte {
 			size += framingBytes + len(item.ID) + len(item.Type) + len(item.Data) + len(item.Metadata)
 		}
 	}
-	return event.EncodeAppends(append(make([]byte, 0, size), commandAppend), appends)
+	return size
 }
 
 // ValidateAppend is api.ValidateAppend, and also checks that realm owns the
