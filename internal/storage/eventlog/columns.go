@@ -1,7 +1,9 @@
 package eventlog
 
 import (
+	"bytes"
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 
 	"github.com/kolvana/realmlog/internal/codec"
@@ -29,11 +31,13 @@ func (c *columnSet) releaseReferences(count int) {
 type sectionEncoder struct {
 	columnSet
 	textEncoder
-	runByStream map[string]int
-	plain       []byte
+	plain []byte
 }
 
 var sectionEncoders pool[sectionEncoder]
+
+// streamHashSeed has no effect on the encoding.
+var streamHashSeed = maphash.MakeSeed()
 
 // encodeSections appends the header, ID and payload sections of the events of block from startIndex.
 func encodeSections(buffer []byte, block *Block, startIndex int) []byte {
@@ -65,19 +69,21 @@ func (e *sectionEncoder) appendHeaders(buffer []byte, count int) []byte {
 }
 
 func (e *sectionEncoder) appendStreams(buffer []byte, count int) []byte {
-	if e.runByStream == nil {
-		e.runByStream = map[string]int{}
-	}
-	defer clear(e.runByStream)
+	// references is a hash table, with linear probing, of the last run of each stream plus 1.
+	var references [4 * blockEvents]uint16
 	var firstVersions [blockEvents]int64
 	runCount := 0
 	for index, stream := range e.streams[:count] {
-		runIndex, found := e.runByStream[viewString(stream)]
-		if found && e.runVersions[runIndex]+1 == e.versions[index] {
+		slot := int(maphash.Bytes(streamHashSeed, stream) % uint64(len(references)))
+		for references[slot] != 0 && !bytes.Equal(e.runNames[references[slot]-1], stream) {
+			slot = (slot + 1) % len(references)
+		}
+		runIndex := int(references[slot]) - 1
+		if runIndex >= 0 && e.runVersions[runIndex]+1 == e.versions[index] {
 			buffer = binary.AppendUvarint(buffer, uint64(runIndex+1))
 		} else {
 			buffer, runIndex = append(buffer, 0), runCount
-			e.runByStream[viewString(stream)], e.runNames[runIndex], firstVersions[runIndex] = runIndex, stream, e.versions[index]
+			references[slot], e.runNames[runIndex], firstVersions[runIndex] = uint16(runIndex+1), stream, e.versions[index]
 			runCount++
 		}
 		e.runIndexes[index], e.runVersions[runIndex] = uint16(runIndex), e.versions[index]

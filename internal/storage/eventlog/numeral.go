@@ -25,15 +25,24 @@ func parseNumeral(text []byte) (numeral uint32, digitCount int) {
 			word |= uint64(character) << (8 * index)
 		}
 	}
-	// Each byte of word becomes its digit's value. A byte above 9 sets its high bit in nonDigits.
+	digitCount = countLeadingDigits(word)
+	return combineDigits(word, digitCount), digitCount
+}
+
+// countLeadingDigits returns the count of digits with which the little-endian text in word starts.
+func countLeadingDigits(word uint64) int {
+	// Each byte becomes its digit's value. The addition sets the high bit of a byte above 9.
 	word ^= 0x3030303030303030
-	nonDigits := (word + 0x7676767676767676 | word) & 0x8080808080808080
-	digitCount = bits.TrailingZeros64(nonDigits) / 8
+	return bits.TrailingZeros64((word+0x7676767676767676|word)&0x8080808080808080) >> 3
+}
+
+// combineDigits returns the numeral of the first digitCount bytes of word.
+func combineDigits(word uint64, digitCount int) uint32 {
 	// Combine adjacent digits into groups of 2, 4 and 8.
-	word <<= 64 - 8*digitCount
+	word = word & 0x0f0f0f0f0f0f0f0f << (-8 * digitCount & 63)
 	word = (word*10 + word>>8) & 0x00ff00ff00ff00ff
 	word = (word*100 + word>>16) & 0x0000ffff0000ffff
-	return uint32(word*10000+word>>32)<<digitCountBits | uint32(digitCount-1), digitCount
+	return uint32(word*10000+word>>32)<<digitCountBits | uint32(digitCount-1)
 }
 
 // digitGroups maps a number to the values of its four digits, the first in the lowest byte.

@@ -1,7 +1,6 @@
 package eventlog
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -22,40 +21,6 @@ const (
 	// slotNumerals is for a slot with inconsistent padding. It stores numerals instead of numbers.
 	slotNumerals = maxSlotDigits + 1
 )
-
-// template is the text that values have in common apart from decimal numbers.
-//
-// Events of one type are mostly the same keys around different numbers. A
-// general compressor pays for a match between any two numbers and codes their
-// digits one by one. Here the text is stored once per block and each number
-// position, a slot, becomes a bit-packed column. This needs no knowledge of
-// JSON, and reproduces any bytes exactly.
-type template struct {
-	// literals has the text before each slot and after the last.
-	literals [][]byte
-	// numerals has a row of slots for each value.
-	numerals []uint32
-}
-
-// addValue records the numerals of value if it matches t.
-func (t *template) addValue(value []byte) bool {
-	numerals, slotCount := t.numerals, len(t.literals)-1
-	for _, literal := range t.literals[:slotCount] {
-		if !bytes.HasPrefix(value, literal) {
-			return false
-		}
-		numeral, digitCount := parseNumeral(value[len(literal):])
-		if digitCount == 0 {
-			return false
-		}
-		numerals, value = append(numerals, numeral), value[len(literal)+digitCount:]
-	}
-	if !bytes.Equal(value, t.literals[slotCount]) {
-		return false
-	}
-	t.numerals = numerals
-	return true
-}
 
 // memberList has the values of a column that use one template.
 type memberList struct{ indexes, predecessors []int16 }
@@ -83,6 +48,7 @@ type templateEncoder struct {
 	assignments []byte
 	members     memberList
 	text        []byte
+	padded      paddedValue
 }
 
 // assignTemplates groups values by template. It returns false, early, if they do not share few templates.
@@ -93,9 +59,9 @@ func (e *templateEncoder) assignTemplates(values [][]byte) bool {
 		if maxTemplates := 8 + index/8; len(value) > maxTemplateValueBytes || len(e.templates) > maxTemplates {
 			return false
 		}
-		if index == 0 || !e.templates[current].addValue(value) {
-			if current = e.findTemplate(value); !e.templates[current].addValue(value) {
-				return false
+		if e.padded.setValue(value); index == 0 || !e.templates[current].matchValue(&e.padded) {
+			if current = e.findTemplate(value); !e.templates[current].matchValue(&e.padded) {
+				e.templates[current].addValue(value)
 			}
 		}
 		e.assignments = append(e.assignments, current)
@@ -119,7 +85,7 @@ func (e *templateEncoder) findTemplate(value []byte) byte {
 	if !found {
 		index = byte(len(e.templates))
 		e.templates, e.indexByKey[string(key)] = slices.Grow(e.templates, 1)[:index+1], index
-		e.templates[index] = template{bytes.Split(slices.Clone(key), []byte{slotMarker}), e.templates[index].numerals[:0]}
+		e.templates[index].reset(slices.Clone(key))
 	}
 	return index
 }
@@ -130,7 +96,9 @@ func (e *templateEncoder) appendTemplates(buffer []byte, runIndexes []uint16) []
 		buffer = append(buffer, e.assignments...)
 	}
 	for index := range e.templates {
-		e.members.collectMembers(e.assignments, index, runIndexes)
+		if len(e.templates[index].slots) > 0 {
+			e.members.collectMembers(e.assignments, index, runIndexes)
+		}
 		buffer = e.appendSlots(buffer, &e.templates[index])
 	}
 	return buffer
@@ -138,24 +106,13 @@ func (e *templateEncoder) appendTemplates(buffer []byte, runIndexes []uint16) []
 
 // appendSlots appends literals and columns alternately. A slot with one value becomes part of the literal.
 func (e *templateEncoder) appendSlots(buffer []byte, source *template) []byte {
-	var storage [blockEvents]uint32
-	column, slotCount := storage[:len(e.members.indexes)], len(source.literals)-1
-	e.text = append(e.text[:0], source.literals[0]...)
-	for slot := range slotCount {
-		var differences uint32
-		for member := range column {
-			column[member] = source.numerals[member*slotCount+slot]
-			differences |= column[member] ^ column[0]
+	source.visitVaryingSlots(func(text []byte, slot *templateSlot) {
+		if buffer = codec.AppendBytes(buffer, text); slot != nil {
+			column := slot.numerals[:source.valueCount]
+			buffer = appendNumbers(append(buffer, removeDigitCounts(column)), column, e.members.predecessors)
 		}
-		if differences == 0 {
-			e.text = appendNumeral(e.text, column[0])
-		} else {
-			buffer = append(codec.AppendBytes(buffer, e.text), removeDigitCounts(column))
-			buffer, e.text = appendNumbers(buffer, column, e.members.predecessors), e.text[:0]
-		}
-		e.text = append(e.text, source.literals[slot+1]...)
-	}
-	return append(codec.AppendBytes(buffer, e.text), slotsEnd)
+	})
+	return append(buffer, slotsEnd)
 }
 
 // removeDigitCounts converts numerals to numbers and returns their common

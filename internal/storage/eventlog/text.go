@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"strings"
 
 	"github.com/kolvana/realmlog/internal/codec"
 )
@@ -28,29 +27,36 @@ const (
 // uuidDigitOffsets has the offset of each byte's digit pair in the text of a UUID.
 var uuidDigitOffsets = [uuidBytes]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34}
 
-// hexValues maps a lower-case hexadecimal digit to its value and any other byte to 0xff.
-var hexValues = func() (values [256]byte) {
-	for index := range values {
-		values[index] = byte(strings.IndexByte(hexDigits, byte(index)))
-	}
-	return values
-}()
+// packHexDigits converts the 8 characters in word to 4 bytes. The result
+// invalidBits is 0 only if all are lower-case hexadecimal digits.
+func packHexDigits(word uint64) (packed uint32, invalidBits uint64) {
+	const eachByte = 0x0101010101010101
+	values := (word&(0x0f*eachByte) + word>>6&eachByte*9) & (0x0f * eachByte)
+	// Only valid digits equal the text of their values.
+	invalidBits = word ^ (values + '0'*eachByte + (values+6*eachByte)>>4&eachByte*('a'-'0'-10))
+	values = (values<<4 | values>>8) & 0x00ff00ff00ff00ff
+	values = (values | values>>8) & 0x0000ffff0000ffff
+	return uint32(values | values>>16), invalidBits
+}
 
 // packUUID appends the 16 bytes of text if it is a lower-case UUID.
 func packUUID(buffer, text []byte) ([]byte, bool) {
 	if len(text) != uuidTextBytes || text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-' {
 		return buffer, false
 	}
-	var packed [uuidBytes]byte
-	var union byte
-	for index, offset := range &uuidDigitOffsets {
-		high, low := hexValues[text[offset]], hexValues[text[offset+1]]
-		packed[index], union = high<<4|low, union|high|low
+	order := binary.LittleEndian
+	extended := buffer
+	for _, word := range [...]uint64{
+		order.Uint64(text), uint64(order.Uint32(text[9:])) | uint64(order.Uint32(text[14:]))<<32,
+		uint64(order.Uint32(text[19:])) | uint64(order.Uint32(text[24:]))<<32, order.Uint64(text[28:]),
+	} {
+		packed, invalidBits := packHexDigits(word)
+		if invalidBits != 0 {
+			return buffer, false
+		}
+		extended = order.AppendUint32(extended, packed)
 	}
-	if union > 0xf {
-		return buffer, false
-	}
-	return append(buffer, packed[:]...), true
+	return extended, true
 }
 
 func appendUUIDText(buffer, packed []byte) []byte {
@@ -75,6 +81,9 @@ func (e *textEncoder) appendColumn(buffer []byte, values [][]byte, runIndexes []
 	buffer = append(append(buffer, textUUID), make([]byte, len(values))...)
 	uuidCount := 0
 	for index, value := range values {
+		if len(value) != uuidTextBytes {
+			continue
+		}
 		var isUUID bool
 		if buffer, isUUID = packUUID(buffer, value); isUUID {
 			buffer[start+1+index] = 1
