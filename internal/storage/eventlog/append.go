@@ -21,7 +21,7 @@ type transaction struct {
 	encoded []byte
 	extents []extent
 	// lastSealed is cached on commit, because live readers are still reading it.
-	lastSealed *Block
+	lastSealed []*Block
 }
 
 var transactions pool[transaction]
@@ -104,8 +104,9 @@ func (l *Log) runTransaction(build func(*transaction) error) error {
 		return err
 	}
 	l.hasher = t.hasher
-	if l.publishState(new(t.next)); len(t.next.pending) > 0 {
-		l.startEncoder()
+	addedCount := len(t.next.pending) - len(l.state.Load().pending)
+	if l.publishState(new(t.next)); addedCount > 0 {
+		l.scheduleEncoder(addedCount)
 	}
 	return nil
 }
@@ -213,8 +214,8 @@ func (l *Log) writeBlocks(t *transaction) error {
 		return err
 	}
 	next.activeBytes += int64(len(t.encoded))
-	if t.lastSealed != nil {
-		l.cache.putBlock(next.generation, t.lastSealed)
+	for _, block := range t.lastSealed {
+		l.cache.putBlock(next.generation, block)
 	}
 	if startsSegment {
 		l.saveIndex(fullSegment, fullIndex)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
@@ -53,11 +54,9 @@ type Log struct {
 	state            atomic.Pointer[state]
 	failure          atomic.Pointer[error]
 	isDirectoryDirty atomic.Bool
-	// isEncoderQueued is true while a goroutine waits for encodeMutex.
-	isEncoderQueued atomic.Bool
-	changed         notify.Broadcaster
-	damage          rangeSet
-	unsynced        unsyncedSegments
+	changed          notify.Broadcaster
+	damage           rangeSet
+	unsynced         unsyncedSegments
 
 	// The mutexes are in lock order.
 
@@ -66,10 +65,12 @@ type Log struct {
 	synced    syncState
 	// encodeMutex serializes storePending.
 	encodeMutex sync.Mutex
-	// writeMutex guards hasher, segment writes and the replacement of state.
+	// writeMutex guards the next three fields, segment writes and the replacement of state.
 	writeMutex sync.Mutex
 	// hasher has consumed the rows of the tail, or is nil.
-	hasher hash.Hash
+	hasher              hash.Hash
+	ungroupedBlockCount int
+	encoderTimer        *time.Timer
 	// layoutMutex is held shared while reading segments, and exclusively while
 	// a truncation or a repair changes existing blocks.
 	layoutMutex sync.RWMutex

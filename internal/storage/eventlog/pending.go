@@ -2,13 +2,20 @@ package eventlog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
 )
 
-// maxPendingBlocks is the count of pending blocks from which Append stores them itself.
-const maxPendingBlocks = 16
+const (
+	// maxPendingBlocks is the count of pending blocks from which Append stores them itself.
+	maxPendingBlocks = 16
+	// encoderGroupBlocks blocks share one goroutine start, one write and the loading of the encoder's tables into the CPU cache.
+	encoderGroupBlocks = 6
+	// encoderDelay is the time without a new block after which a smaller group is stored.
+	encoderDelay = 10 * time.Millisecond
+)
 
 // findMemoryBlock returns the pending block or the tail that holds position,
 // which must be above sealedEnd. Beyond the end of the log it returns the tail.
@@ -29,16 +36,24 @@ func (t *transaction) encodePending() {
 	for _, block := range t.next.pending {
 		header := Header{Previous: block.previous, End: t.next.findMemoryBlock(block.Last() + 1).previous, IsSealed: true}
 		t.addEncoded(encodeBlock(t.encoded, block, header), header)
-		t.lastSealed = block
 	}
-	t.next.pending = nil
+	if count := len(t.next.pending); count > 0 {
+		t.lastSealed, t.next.pending = t.next.pending[count-1:], nil
+	}
 }
 
-// startEncoder makes sure that a goroutine will store the blocks that are pending
-// now. If it fails they stay pending, and a later Append or Sync reports the error.
-func (l *Log) startEncoder() {
-	if l.isEncoderQueued.CompareAndSwap(false, true) {
-		go func() { _ = l.storePending() }()
+// scheduleEncoder makes sure that a goroutine will store the pending blocks, of which addedCount are
+// new. If it fails they stay pending, and a later Append or Sync reports the error. It requires writeMutex.
+func (l *Log) scheduleEncoder(addedCount int) {
+	store := func() { _ = l.storePending() }
+	switch l.ungroupedBlockCount += addedCount; {
+	case l.ungroupedBlockCount >= encoderGroupBlocks:
+		l.ungroupedBlockCount = 0
+		go store()
+	case l.encoderTimer == nil:
+		l.encoderTimer = time.AfterFunc(encoderDelay, store)
+	default:
+		l.encoderTimer.Reset(encoderDelay)
 	}
 }
 
@@ -46,7 +61,6 @@ func (l *Log) startEncoder() {
 func (l *Log) storePending() error {
 	l.encodeMutex.Lock()
 	defer l.encodeMutex.Unlock()
-	l.isEncoderQueued.Store(false)
 	before := l.state.Load()
 	if len(before.pending) == 0 {
 		return nil
@@ -55,6 +69,7 @@ func (l *Log) storePending() error {
 	defer t.release()
 	t.next = *before
 	t.encodePending()
+	t.lastSealed = before.pending[max(0, len(before.pending)-maxPendingBlocks):]
 
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
