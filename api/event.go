@@ -2,6 +2,7 @@
 package api
 
 import (
+	"encoding/binary"
 	"strings"
 	"time"
 )
@@ -67,11 +68,8 @@ func CanonicalEventID(id string) string {
 	}
 	// In a UUID, only upper-case letters lack bit 0x20. Testing each byte of a
 	// random ID would mispredict a branch for most of them.
-	commonBits := byte(0x20)
-	for index := range len(id) {
-		commonBits &= id[index]
-	}
-	if commonBits != 0 {
+	const caseBits = 0x2020202020202020
+	if caseBits&loadWord(id)&loadWord(id[8:])&loadWord(id[16:])&loadWord(id[24:])&loadWord(id[28:]) == caseBits {
 		return id
 	}
 	for index := range len(id) {
@@ -85,6 +83,9 @@ func CanonicalEventID(id string) string {
 	}
 	return strings.ToLower(id)
 }
+
+// loadWord returns the first 8 bytes of text.
+func loadWord(text string) uint64 { return binary.LittleEndian.Uint64([]byte(text[:8])) }
 
 // ConsumerStreamPrefix starts the NAME of each stream REALM/NAME that holds the cursor of a named consumer.
 const ConsumerStreamPrefix = "consumer/"

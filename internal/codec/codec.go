@@ -106,7 +106,17 @@ func (r *Reader) Byte() byte {
 func (r *Reader) Bool() bool { return r.Byte() != 0 }
 
 // Bytes reads what AppendBytes wrote.
-func (r *Reader) Bytes() []byte { return r.Raw(r.Count()) }
+func (r *Reader) Bytes() []byte {
+	length, start := binary.Uvarint(r.data)
+	if start <= 0 || length > uint64(len(r.data)-start) {
+		r.Fail()
+		return nil
+	}
+	end := start + int(length)
+	value := r.data[start:end:end]
+	r.data = r.data[end:]
+	return value
+}
 
 // Text reads what AppendBytes wrote, as a copy.
 func (r *Reader) Text() string { return string(r.Bytes()) }

@@ -12,7 +12,7 @@ type Lookup = index.Lookup
 
 // NewLookup returns an unanswered Lookup.
 func (l *Log) NewLookup(stream, id string) Lookup {
-	return Lookup{Stream: stream, IDHash: l.source.hashID(stream, api.CanonicalEventID(id))}
+	return index.NewLookup(stream, l.source.hashID(stream, api.CanonicalEventID(id)))
 }
 
 // LookUp is a shortcut for many calls of Head and FindEvent, as of position limit.

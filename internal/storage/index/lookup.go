@@ -7,7 +7,8 @@ const MaxLookupCount = prefetchCount
 
 // Lookup asks for the head of a stream and the presence of an event ID in it.
 type Lookup struct {
-	Stream string
+	Stream     string
+	StreamHash uint64
 	// IDHash is from HashID.
 	IDHash uint64
 
@@ -18,6 +19,11 @@ type Lookup struct {
 	IsIDAbsent bool
 }
 
+// NewLookup returns an unanswered Lookup.
+func NewLookup(stream string, idHash uint64) Lookup {
+	return Lookup{Stream: stream, StreamHash: hashName(stream), IDHash: idHash}
+}
+
 // LookUp answers up to MaxLookupCount lookups as of End, as far as memory allows.
 // It is faster than Head and FindID because the cache misses of all lookups overlap.
 func (x *Index) LookUp(lookups []Lookup) {
@@ -26,15 +32,13 @@ func (x *Index) LookUp(lookups []Lookup) {
 	if !x.indexIDs || x.closed.Load() {
 		return
 	}
-	var streamHashes [MaxLookupCount]uint64
 	for index := range lookups {
-		streamHashes[index] = hashName(lookups[index].Stream)
-		x.heads.prefetch(streamHashes[index])
+		x.heads.prefetch(lookups[index].StreamHash)
 		prefetchID(x.spans, lookups[index].IDHash&^idOffsetMask)
 	}
 	for index := range lookups {
 		lookup := &lookups[index]
-		lookup.Head, lookup.HasHead = x.heads.getHashed(lookup.Stream, streamHashes[index])
+		lookup.Head, lookup.HasHead = x.heads.getHashed(lookup.Stream, lookup.StreamHash)
 		lookup.IsIDAbsent = isIDAbsent(x.spans, lookup.IDHash&^idOffsetMask)
 	}
 }

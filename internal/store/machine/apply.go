@@ -32,10 +32,10 @@ type batch struct {
 	events       []api.Event
 	mergeRecords []api.Event
 	outcomes     []outcome
-	// lastEvents and eventIDs hold indexes into events, by stream and by ID. An
-	// event enters eventIDs only when a later append of the batch names its stream.
-	lastEvents map[string]int
-	eventIDs   map[eventKey]int
+	// lastEvents has the last event of each stream, and eventIDs has every event.
+	lastEvents, eventIDs eventTable
+	// freeResults is the unused part of an allocation that the results of several appends share.
+	freeResults []api.AppendResult
 
 	lookahead lookahead
 	// lookups are those of lookahead that no evaluated append has taken.
@@ -86,24 +86,16 @@ func (m *Machine) Apply(entries []core.Entry) error {
 
 // reset drops the references to commands and proposals.
 func (b *batch) reset() {
-	if b.lastEvents == nil || len(b.events) > maxRetainedEvents {
-		*b = batch{realm: b.realm, own: b.own, lastEvents: map[string]int{}, eventIDs: map[eventKey]int{}}
+	if len(b.events) > maxRetainedEvents {
+		*b = batch{realm: b.realm, own: b.own}
 		return
 	}
-	// Clearing a map costs time in proportion to its capacity, which one large batch sets.
-	if len(b.events) < cap(b.events)/64 {
-		for index := range b.events {
-			delete(b.lastEvents, b.events[index].Stream)
-			delete(b.eventIDs, newEventKey(b.events[index].Stream, b.events[index].ID))
-		}
-	} else {
-		clear(b.lastEvents)
-		clear(b.eventIDs)
-	}
+	b.lastEvents.reset()
+	b.eventIDs.reset()
 	clear(b.events)
 	clear(b.outcomes)
 	b.events, b.outcomes, b.mergeRecords = b.events[:0], b.outcomes[:0], nil
-	b.appends, b.lookups = nil, nil
+	b.appends, b.lookups, b.freeResults = nil, nil, nil
 	b.lookahead.reset()
 }
 
@@ -113,7 +105,9 @@ func (b *batch) evaluateEntry(entry *core.Entry) error {
 		if entry.RealmID == "" {
 			return fmt.Errorf("%w: the first entry has no realm ID", codec.ErrMalformed)
 		}
-		b.addEvent(newIncarnationEvent(b.realm, Incarnation{ID: entry.RealmID}, 0, b.entryTime))
+		first := newIncarnationEvent(b.realm, Incarnation{ID: entry.RealmID}, 0, b.entryTime)
+		b.events = append(b.events, first)
+		b.registerLastEvent(new(b.own.NewLookup(first.Stream, first.ID)))
 	}
 	var decoded [][]api.StreamAppend
 	for index, command := range entry.Commands {

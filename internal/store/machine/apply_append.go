@@ -10,13 +10,6 @@ import (
 	"github.com/kolvana/realmlog/internal/storage"
 )
 
-// eventKey identifies an event by its stream and canonical ID.
-type eventKey struct{ stream, id string }
-
-func newEventKey(stream, id string) eventKey {
-	return eventKey{stream: stream, id: api.CanonicalEventID(id)}
-}
-
 // streamState is the state of a stream before the append being evaluated.
 type streamState struct {
 	storage.Head
@@ -69,11 +62,10 @@ func acceptsAppend(head storage.Head, part *api.StreamAppend) bool {
 // readStreamState takes the lookups of part, which must be the next part of the lookahead.
 func (b *batch) readStreamState(part *api.StreamAppend) (current streamState, err error) {
 	current.lookups, b.lookups = b.lookups[:countLookups(part)], b.lookups[countLookups(part):]
-	var lastIndex int
-	switch lastIndex, current.isInBatch = b.lastEvents[part.Stream]; {
+	lastIndex := b.lastEvents.findIndex(current.lookups[0].StreamHash, func(index int) bool { return b.events[index].Stream == part.Stream })
+	switch current.isInBatch = lastIndex >= 0; {
 	case current.isInBatch:
 		current.Head = storage.Head{Version: b.events[lastIndex].Version, Sealed: b.events[lastIndex].Seal}
-		b.indexEventIDs(lastIndex)
 	case current.lookups[0].HasHead:
 		current.Head = current.lookups[0].Head
 	default:
@@ -82,21 +74,12 @@ func (b *batch) readStreamState(part *api.StreamAppend) (current streamState, er
 	return current, err
 }
 
-// indexEventIDs adds the last append to a stream, which ends at events[lastIndex], to
-// eventIDs. The earlier ones were added when that append was evaluated.
-func (b *batch) indexEventIDs(lastIndex int) {
-	stream := b.events[lastIndex].Stream
-	for index := lastIndex; index >= 0 && b.events[index].Stream == stream; index-- {
-		indexedCount := len(b.eventIDs)
-		if b.eventIDs[newEventKey(stream, b.events[index].ID)] = index; len(b.eventIDs) == indexedCount {
-			return
-		}
-	}
-}
-
 // findEvent returns the applied event of stream with the given ID, or nil.
 func (b *batch) findEvent(stream, id string, lookup *storage.Lookup) (*api.Event, error) {
-	if index, found := b.eventIDs[newEventKey(stream, id)]; found {
+	isMatch := func(index int) bool {
+		return b.events[index].Stream == stream && api.CanonicalEventID(b.events[index].ID) == api.CanonicalEventID(id)
+	}
+	if index := b.eventIDs.findIndex(lookup.IDHash, isMatch); index >= 0 {
 		return &b.events[index], nil
 	}
 	if lookup.IsIDAbsent {
@@ -129,7 +112,7 @@ func (b *batch) hasStoredID() (bool, error) {
 
 func (b *batch) addAppend(result *outcome) {
 	if result.proposal != nil {
-		result.results = make([]api.AppendResult, len(b.appends))
+		result.results = b.allocateResults(len(b.appends))
 	}
 	firstIndex := len(b.events)
 	for partIndex := range b.appends {
@@ -137,10 +120,11 @@ func (b *batch) addAppend(result *outcome) {
 		answer := api.AppendResult{Stream: part.Stream, FirstVersion: version, LastVersion: version}
 		for index := range part.Events {
 			answer.FirstVersion, answer.LastVersion, answer.Position = version+1, answer.LastVersion+1, b.state.ownEnd+1
-			b.addEvent(api.Event{
-				NewEvent: part.Events[index], Stream: part.Stream,
-				Version: answer.LastVersion, Position: answer.Position, Time: b.entryTime,
-			})
+			b.events = append(b.events, api.Event{})
+			added := &b.events[len(b.events)-1]
+			added.NewEvent = part.Events[index]
+			added.Stream, added.Version, added.Position, added.Time = part.Stream, answer.LastVersion, answer.Position, b.entryTime
+			b.registerLastEvent(&b.streams[partIndex].lookups[index])
 		}
 		if result.proposal != nil {
 			result.results[partIndex] = answer
@@ -151,9 +135,22 @@ func (b *batch) addAppend(result *outcome) {
 	}
 }
 
-func (b *batch) addEvent(added api.Event) {
-	b.lastEvents[added.Stream] = len(b.events)
-	b.events = append(b.events, added)
+// allocateResults returns count results, which the proposer may keep.
+func (b *batch) allocateResults(count int) (results []api.AppendResult) {
+	if len(b.freeResults) < count {
+		const maxSharedCount = 64
+		b.freeResults = make([]api.AppendResult, max(count, min(len(b.outcomes), maxSharedCount)))
+	}
+	results, b.freeResults = b.freeResults[:count:count], b.freeResults[count:]
+	return results
+}
+
+// registerLastEvent adds the last item of b.events, whose hashes lookup has, to the tables and the state.
+func (b *batch) registerLastEvent(lookup *storage.Lookup) {
+	lastIndex := len(b.events) - 1
+	added := &b.events[lastIndex]
+	b.lastEvents.putIndex(lookup.StreamHash, lastIndex, func(index int) bool { return b.events[index].Stream == added.Stream })
+	b.eventIDs.putIndex(lookup.IDHash, lastIndex, matchNothing)
 	b.state.ownEnd, b.state.commitTime = added.Position, added.Time
 }
 

@@ -95,7 +95,6 @@ func Open(config Config) (*Machine, error) {
 		batch:   batch{realm: config.Realm, own: own},
 		mirrors: map[mirrorKey]*mirror{}, declaredOrigins: map[string]bool{},
 	}
-	m.batch.reset()
 	m.view.Store(&View{machine: m, state: newEmptyState(), mergeReader: mergelog.NewReader(merge)})
 	return m, nil
 }
