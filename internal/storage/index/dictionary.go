@@ -46,8 +46,11 @@ func (d *dictionary) findName(name string, hash uint64) (nameID, bool) {
 	return 0, false
 }
 
-// addEvent records name, which it copies, for the next event.
-func (d *dictionary) addEvent(name string, hash uint64) nameID {
+// addEvent records the name of the next event.
+func (d *dictionary) addEvent(id nameID) { d.eventNames = appendDoubling(d.eventNames, id) }
+
+// internName returns the ID of name, which it copies if it is new. The next event must then have it.
+func (d *dictionary) internName(name string, hash uint64) nameID {
 	id, found := d.findName(name, hash)
 	if !found {
 		id = nameID(len(d.nameEnds))
@@ -58,7 +61,6 @@ func (d *dictionary) addEvent(name string, hash uint64) nameID {
 		d.nameEnds = appendDoubling(d.nameEnds, uint32(len(d.names)))
 		d.table.insert(hash>>32<<32 | uint64(id+1))
 	}
-	d.eventNames = appendDoubling(d.eventNames, id)
 	return id
 }
 
@@ -68,7 +70,7 @@ func (d *dictionary) tryRepeatLastName(name string) bool {
 	if count == 0 || string(d.lookupName(d.eventNames[count-1])) != name {
 		return false
 	}
-	d.eventNames = appendDoubling(d.eventNames, d.eventNames[count-1])
+	d.addEvent(d.eventNames[count-1])
 	return true
 }
 

@@ -5,6 +5,7 @@ package index
 import (
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -91,6 +92,8 @@ type Index struct {
 	spans       []span
 	frozenBytes int64
 	heads       headCache
+	// referenceCount is the highest streamReference that heads may have.
+	referenceCount streamReference
 	// revision rises whenever a head may change.
 	revision uint64
 }
@@ -131,17 +134,12 @@ func (x *Index) appendBatch(entries []Entry) int {
 		x.spans = append(slices.Clip(x.spans), active)
 	}
 	entries = entries[:min(len(entries), maxBatchEntries, x.resources.options.MemtableEvents-active.countEvents())]
-	active.add(entries, x.indexIDs)
 	// An empty cache has no head to update. It stays empty until the first lookup, which spares a rebuild this work.
 	if x.heads.usedBytes > 0 {
-		var hashes [maxBatchEntries]uint64
-		for entryIndex := range entries {
-			hashes[entryIndex] = hashName(entries[entryIndex].Stream)
-			x.heads.prefetch(hashes[entryIndex])
-		}
-		for entryIndex := range entries {
-			x.heads.putHashed(entries[entryIndex].Stream, hashes[entryIndex], entries[entryIndex].Head)
-		}
+		active.addWithHeads(entries, &x.heads, x.assignReferences(active))
+		x.referenceCount = active.firstReference - 1 + streamReference(len(active.states))
+	} else {
+		active.add(entries, x.indexIDs)
 	}
 	x.revision++
 	x.end.Add(uint64(len(entries)))
@@ -151,6 +149,19 @@ func (x *Index) appendBatch(entries []Entry) int {
 		x.setSpans(x.spans)
 	}
 	return len(entries)
+}
+
+// assignReferences returns the first streamReference of active, which is above those
+// of all other memtables in the head cache. It requires mutex.
+func (x *Index) assignReferences(active *memtable) streamReference {
+	if active.firstReference == 0 {
+		if x.referenceCount >= math.MaxUint32-maxRunEvents {
+			x.heads.clear()
+			x.referenceCount = 0
+		}
+		active.firstReference = x.referenceCount + 1
+	}
+	return active.firstReference
 }
 
 // CatchUp indexes the events that the log has after End. Events that cannot be

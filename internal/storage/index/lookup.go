@@ -37,6 +37,9 @@ func (x *Index) LookUp(lookups []Lookup) {
 		prefetchID(x.spans, lookups[index].IDHash&^idOffsetMask)
 	}
 	for index := range lookups {
+		x.heads.prefetchRecord(lookups[index].StreamHash)
+	}
+	for index := range lookups {
 		lookup := &lookups[index]
 		lookup.Head, lookup.HasHead = x.heads.getHashed(lookup.Stream, lookup.StreamHash)
 		lookup.IsIDAbsent = isIDAbsent(x.spans, lookup.IDHash&^idOffsetMask)

@@ -26,6 +26,8 @@ type memtable struct {
 	first api.Position
 	// frozen is set, under Index.mutex, once the memtable takes no more events.
 	frozen bool
+	// firstReference is 0 until Index.assignReferences sets it.
+	firstReference streamReference
 
 	// mutex guards the fields below. For a memtable in an Index, the writer holds
 	// Index.mutex too, so either one suffices for reading.
@@ -63,12 +65,7 @@ func (m *memtable) add(entries []Entry, indexIDs bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if indexIDs {
-		for entryIndex := range entries {
-			memory.Prefetch(m.ids.findFirstSlot(entries[entryIndex].IDHash))
-		}
-		for entryIndex := range entries {
-			m.ids.insert(entries[entryIndex].IDHash&^idOffsetMask | uint64(m.countEvents()+entryIndex+1))
-		}
+		m.addIDs(entries)
 	}
 	var hashes [prefetchCount]uint64
 	for batch := range slices.Chunk(entries, prefetchCount) {
@@ -77,16 +74,61 @@ func (m *memtable) add(entries []Entry, indexIDs bool) {
 		}
 		m.prefetchHashes(hashes[:len(batch)])
 		for entryIndex := range batch {
-			m.addEvent(&batch[entryIndex], hashes[entryIndex])
+			m.addEvent(&batch[entryIndex], m.streams.internName(batch[entryIndex].Stream, hashes[entryIndex]))
 		}
 	}
 }
 
-func (m *memtable) addEvent(entry *Entry, streamHash uint64) {
-	if !m.types.tryRepeatLastName(entry.Type) {
-		m.types.addEvent(entry.Type, hashName(entry.Type))
+// addWithHeads is add with IDs, for at most maxBatchEntries, that also updates heads.
+// The streams of m have the references from firstReference on, and no others do.
+func (m *memtable) addWithHeads(entries []Entry, heads *headCache, firstReference streamReference) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var hashes [maxBatchEntries]uint64
+	var references [maxBatchEntries]streamReference
+	for index := range entries {
+		hashes[index] = hashName(entries[index].Stream)
+		heads.prefetch(hashes[index])
 	}
-	id := m.streams.addEvent(entry.Stream, streamHash)
+	for _, hash := range hashes[:len(entries)] {
+		heads.prefetchRecord(hash)
+	}
+	for index := range entries {
+		if references[index] = heads.putHashed(entries[index].Stream, hashes[index], entries[index].Head); references[index] >= firstReference {
+			memory.Prefetch(&m.states[references[index]-firstReference])
+		} else {
+			memory.Prefetch(m.streams.table.findFirstSlot(hashes[index]))
+		}
+	}
+	m.addIDs(entries)
+	for index := range entries {
+		entry, id := &entries[index], nameID(references[index]-firstReference)
+		if references[index] < firstReference {
+			id = m.streams.internName(entry.Stream, hashes[index])
+			if cached := heads.find(entry.Stream, hashes[index]); cached != nil {
+				cached.storeReference(firstReference + streamReference(id))
+			}
+		}
+		m.addEvent(entry, id)
+	}
+}
+
+// addIDs precedes the addEvent of each entry.
+func (m *memtable) addIDs(entries []Entry) {
+	for entryIndex := range entries {
+		memory.Prefetch(m.ids.findFirstSlot(entries[entryIndex].IDHash))
+	}
+	for entryIndex := range entries {
+		m.ids.insert(entries[entryIndex].IDHash&^idOffsetMask | uint64(m.countEvents()+entryIndex+1))
+	}
+}
+
+// addEvent adds entry, whose stream has the given id.
+func (m *memtable) addEvent(entry *Entry, id nameID) {
+	if !m.types.tryRepeatLastName(entry.Type) {
+		m.types.addEvent(m.types.internName(entry.Type, hashName(entry.Type)))
+	}
+	m.streams.addEvent(id)
 	if int(id) == len(m.states) {
 		m.states = appendDoubling(m.states, streamState{})
 	}

@@ -15,11 +15,21 @@ func (f *filter) prefetchBlocks(hashes []uint64) {
 	}
 }
 
-// prefetch covers the cache lines that a bucket usually fills.
+// prefetch covers the slots of the bucket for hash.
 func (c *headCache) prefetch(hash uint64) {
 	if c.usedBytes > 0 {
-		meanBucketBytes := c.usedBytes * headBucketBytes / len(c.buckets.items)
-		memory.PrefetchBytes(c.selectBucket(hash), meanBucketBytes+headBucketBytes/4)
+		memory.Prefetch(c.selectBucket(hash))
+	}
+}
+
+// prefetchRecord covers the record that probably has hash. It follows prefetch.
+func (c *headCache) prefetchRecord(hash uint64) {
+	if c.usedBytes == 0 {
+		return
+	}
+	if record, _ := c.selectBucket(hash).findCandidate(hash, 0); record != nil {
+		memory.Prefetch(&record[0])
+		memory.Prefetch(&record[len(record)-1])
 	}
 }
 

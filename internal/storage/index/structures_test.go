@@ -63,7 +63,7 @@ func TestDictionarySortsNamesInByteOrder(t *testing.T) {
 		names := rapid.SliceOfN(rapid.StringOfN(rapid.SampledFrom([]rune{0, 'a', 'é'}), 0, 14, -1), 100, 300).Draw(t, "names")
 		d := dictionary{table: newHashTable()}
 		for _, name := range names {
-			d.addEvent(name, hashName(name)>>61<<61) // Most hashes collide.
+			d.addEvent(d.internName(name, hashName(name)>>61<<61)) // Most hashes collide.
 		}
 		var sorted []string
 		for _, id := range d.sortNames() {
