@@ -20,6 +20,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// minChargedBytes is what a smaller request counts, which bounds the queue at 32,768 requests.
 	minChargedBytes = 2 << 10
+	// deliveryGroupCount bounds the callers that one goroutine wakes. Each takes about 1 µs, mostly in cache misses.
+	deliveryGroupCount = 64
 	// cancellationCheckInterval bounds how long Append outlasts its context.
 	cancellationCheckInterval = 20 * time.Millisecond
 	// checkIntervalPerCall extends that interval for a long backlog, so that checks take a small share of the time.
@@ -198,30 +200,43 @@ func (s *appendStream) receiveOutcomes() error {
 	if header, _ := stream.Header(); header != nil {
 		go s.sendRequests(stream)
 	}
-	var calls []*appendCall
 	for batch := new(pb.AppendOutcomeBatch); ; batch.ResetVT() {
 		if err := stream.RecvMsg(batch); err != nil {
 			return err
 		}
-		calls = s.takeCalls(batch, calls[:0])
-		for index, call := range calls {
-			if call != nil {
-				results, err := wire.FromOutcome(batch.Outcomes[index])
-				call.outcomes <- appendOutcome{results, err}
-			}
+		answers := s.takeCalls(batch)
+		for ; len(answers) > deliveryGroupCount; answers = answers[deliveryGroupCount:] {
+			go deliverAnswers(answers[:deliveryGroupCount])
 		}
+		deliverAnswers(answers)
 	}
 }
 
-// takeCalls appends to calls the call of each outcome, or nil for an unknown sequence number.
-func (s *appendStream) takeCalls(batch *pb.AppendOutcomeBatch, calls []*appendCall) []*appendCall {
+// appendAnswer is an outcome with its call.
+type appendAnswer struct {
+	call    *appendCall
+	outcome appendOutcome
+}
+
+func deliverAnswers(answers []appendAnswer) {
+	for _, answer := range answers {
+		answer.call.outcomes <- answer.outcome
+	}
+}
+
+// takeCalls pairs each outcome with its call. It skips unknown sequence numbers.
+func (s *appendStream) takeCalls(batch *pb.AppendOutcomeBatch) []appendAnswer {
+	answers := make([]appendAnswer, 0, len(batch.Outcomes))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, outcome := range batch.Outcomes {
-		calls = append(calls, s.sentCalls[outcome.Sequence])
-		delete(s.sentCalls, outcome.Sequence)
+		if call := s.sentCalls[outcome.Sequence]; call != nil {
+			results, err := wire.FromOutcome(outcome)
+			answers = append(answers, appendAnswer{call, appendOutcome{results, err}})
+			delete(s.sentCalls, outcome.Sequence)
+		}
 	}
-	return calls
+	return answers
 }
 
 // failCalls ends the session and the unanswered calls after the stream ended with err.
