@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 	"github.com/kolvana/realmlog/internal/vfs"
 )
@@ -248,4 +249,26 @@ func TestLargestAppendIsAtomicAndItsRetryIsDuplicate(t *testing.T) {
 	for index, result := range results {
 		require.Equal(t, api.AppendResult{Stream: appends[index].Stream, Position: api.Position(index + 2), Duplicate: true}, result)
 	}
+}
+
+func TestRequestsOfOneCallHaveIndependentOutcomes(t *testing.T) {
+	t.Parallel()
+	node := startRealm(t, nil).nodes[0]
+	node.appendEvent("hq/a", "first")
+	var requests []event.AppendRequest
+	for index, stream := range []string{"hq/$reserved", "hq/a", "other/a", "hq/b", "hq/c"} {
+		requests = append(requests, event.AppendRequest{Tag: uint64(index), Appends: machinetest.NewAppend(stream, "second")})
+	}
+	requests[3].Appends[0].ExpectedVersion = 5
+	outcomes := make([]string, len(requests))
+	var unanswered sync.WaitGroup
+	unanswered.Add(len(requests))
+	node.AppendAll(requests, func(tag uint64, results []api.AppendResult, err error) {
+		defer unanswered.Done()
+		if outcomes[tag] = string(api.CodeOf(err)); err == nil {
+			outcomes[tag] = fmt.Sprint(results[0].Stream, "@", results[0].LastVersion)
+		}
+	})
+	unanswered.Wait()
+	require.Equal(t, []string{"invalid_argument", "hq/a@1", "unknown_realm", "wrong_expected_version", "hq/c@0"}, outcomes)
 }
