@@ -51,6 +51,8 @@ func (t *hashTable) insert(word uint64) {
 	// The highest load runs from 1/2 in the first shard to almost 5/8 in the last.
 	if previous := shard.slots; shard.count >= len(previous)*(4*shardCount+shardIndex)/(8*shardCount) {
 		*shard, t.slotCount = hashShard{slots: make([]uint64, 2*len(previous))}, t.slotCount+len(previous)
+		// A fresh page that is first read faults again when it is written, and then interrupts all threads.
+		clear(shard.slots)
 		for _, moved := range previous {
 			if moved != 0 {
 				shard.insert(moved)
