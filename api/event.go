@@ -23,6 +23,8 @@ type Position uint64
 
 // Cursor is a point in a replay: a Position in the replay of one realm, and the
 // count of events so far in the merged order. Cursor 0 precedes the first event.
+// Each restore of the answering realm adds a large random offset to the cursors
+// of later events, so that the cursor of a lost event gets CodeFailedPrecondition.
 type Cursor uint64
 
 // NewEvent is an event to append.

@@ -8,12 +8,17 @@ import "time"
 //
 // A request with an earlier generation gets CodeFailedPrecondition, unless it reads
 // forward and everything before its start is in the prefix that both histories share.
+// So does a forward request without a generation that follows a replaced event.
 type Generation uint64
 
 // FoundingID is the random ID that `realmlog init` or `realmlog restore` gave the realm
 // that answers a read. Positions, versions, cursors and generations can belong to other
 // events after either command, so a request with another ID gets CodeFailedPrecondition.
 type FoundingID string
+
+// CurrentFounding in a request says that its start is a version or position of
+// the current history, as from an append, although another history may have had it too.
+const CurrentFounding FoundingID = "current"
 
 // ReadStreamRequest selects one page of a stream.
 type ReadStreamRequest struct {
@@ -32,9 +37,9 @@ type ReadStreamRequest struct {
 	Wait bool
 	// MinPosition blocks until the stream's realm is readable up to this position.
 	MinPosition Position
-	// Generation is that of the page from which From was derived. Nil accepts any.
+	// Generation is that of the page from which From was derived. It is optional.
 	Generation *Generation
-	// FoundingID is that of the same page. Nil or empty accepts any.
+	// FoundingID is that of the same page, or CurrentFounding. It is optional.
 	FoundingID *FoundingID
 }
 
@@ -71,9 +76,9 @@ type ReadEventsRequest struct {
 	Wait bool
 	// MinPosition blocks until Realm is readable up to this position.
 	MinPosition Position
-	// Generation is that of the page from which After was taken. Nil accepts any.
+	// Generation is that of the page from which After was taken. It is optional.
 	Generation *Generation
-	// FoundingID is that of the same page. Nil or empty accepts any.
+	// FoundingID is that of the same page, or CurrentFounding. It is optional.
 	FoundingID *FoundingID
 }
 

@@ -120,11 +120,13 @@ func (c *Consumer) loadCursor(ctx context.Context) error {
 // It compares commit times, because a writer that repeats its appends reuses event IDs.
 func (c *Consumer) verifyHistory(ctx context.Context) error {
 	request := api.ReadEventsRequest{
-		Realm: c.saved.Realm, After: max(c.saved.Cursor, 1) - 1, Limit: 1,
+		Realm: c.saved.Realm, After: max(c.saved.Cursor, 1) - 1, Limit: 1, FoundingID: new(api.CurrentFounding),
 		Filter: api.Filter{StreamPrefix: c.saved.StreamPrefix, Types: c.saved.Types},
 	}
 	for page, err := range api.ReplayPages(ctx, c.store, request) {
-		if err != nil {
+		if api.CodeOf(err) == api.CodeFailedPrecondition {
+			break
+		} else if err != nil {
 			return err
 		}
 		if len(page.Events) == 0 {
@@ -182,7 +184,11 @@ func (c *Consumer) Close() error {
 	return nil
 }
 
-func (c *Consumer) hasUnsavedCursor() bool { return c.acknowledged.Load().Cursor > c.saved.Cursor }
+// hasUnsavedCursor allows for a lower cursor: a mirror continues a cursor of its restored origin with positions.
+func (c *Consumer) hasUnsavedCursor() bool {
+	cursor := c.acknowledged.Load().Cursor
+	return cursor != 0 && cursor != c.saved.Cursor
+}
 
 func (c *Consumer) saveContinuously() {
 	defer close(c.saverStopped)

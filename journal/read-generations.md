@@ -31,7 +31,34 @@ A subscription that stayed open across `restore` or `init` of its own realm resu
 | Pass the consensus group's random ID beside the generation | Chosen. Both commands draw a new one, it is in memory, and `Advance` passes it on. No durable format changes. |
 
 The cost is that a reader that lost nothing fails too. For a worker that is useful: it exits and registers again.
-Not solved: HTTP cursors and `Last-Event-ID` are plain integers and cannot hold the ID.
+
+## Readers that save only one token
+
+The founding ID helps only readers that pass it on. A test saved the token of 11 kinds of reader (HTTP, server-sent events,
+plain gRPC, the command line and KurrentDB; merged, by realm and by stream), restored the realm and resumed them. None was refused. It also found that a *named consumer* of the merged order skipped an event after a restore from the
+mirror: its cursor had moved by one mirrored event, to a neighbor in the same append, and so passed the commit time check.
+
+| Option | Outcome |
+| --- | --- |
+| String cursors `ID:812` after a restore | Rejected. They break typed HTTP clients on the day of a disaster, and do not fit `uint64` in gRPC or KurrentDB. |
+| A restore count in the high bits | Rejected. Two restores of one backup have the same count. |
+| A random tag in the high bits | Rejected. 44 of JavaScript's 53 bits count events, so one pair of restores in 512 would collide. |
+| A rising random offset per incarnation | Chosen. Ranges collide only if they overlap, cursors stay integers and keep rising, and restored events keep theirs. It is derived from `REALM/$realm` and applied in `View`, so every API and named consumers get it. |
+| The same offset for `init` | Rejected: `after=POSITION` must work in a new realm, which cannot know that it had a predecessor. A linearizable read past the end is refused instead, which stops a polling loop before the new log has grown. |
+| Refuse every bare version written after a restore | Rejected. The lost versions are unknown, so `from` and KurrentDB subscriptions would fail forever. After a resolved fork the archive bounds them, so there they are refused. |
+| The founding ID in the `id` of server-sent events | Rejected. It refuses readers that lost nothing. A checksum of the event's ID, time and position costs one more read per reconnect, continues in any shared prefix, and replaces the generation there. |
+| The realm's ID in KurrentDB's prepare position | Rejected. An application that saves only the commit position would be unprotected. Both positions get one base per realm, below 2^52 so that a JSON number holds them. |
+
+A backup of one log looked like the full backup of a realm without mirrors, yet only the second preserves merged cursors.
+Refusing both would have ended every merged consumer of a standalone realm. Backup format 2 has a flag, and `RealmRestored`
+records `merged_count`. A mirrored event before `RealmRestored` proves the same for older backups.
+
+A mirror's cursors stay positions until the mirroring realm is itself restored. Otherwise restoring a site would break
+`after=POSITION` at headquarters, which has lost nothing. The first version loaded the whole lineage, which made every read
+depend on the first block of the log. It now starts at version 1 of `$realm`, so a realm that was never restored reads no block.
+
+Not solved: the numbers under "Replaced histories" in `docs/guarantees.md`. An identity in each append would close the gap for
+expected versions, but only for writers that pass it. Two restores over HTTP that reuse one fence share an incarnation and so an offset; the command fences each time.
 
 ## Hot streams through the Go client
 

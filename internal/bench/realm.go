@@ -66,6 +66,8 @@ type realm struct {
 	scope string
 	// start is the status before this run's first append.
 	start api.Status
+	// startCursor is the cursor of start.Position, from which it differs in a restored realm.
+	startCursor api.Cursor
 }
 
 func (r *run) openClient(config client.Config) (*client.Client, error) {
@@ -86,7 +88,11 @@ func (r *run) connectRealm(endpoints []string, timeout time.Duration) (connected
 		return nil, fmt.Errorf("no node at %v is ready: %w", endpoints, err)
 	}
 	connected.name, connected.members = connected.start.Realm, connected.start.Members
-	return connected, nil
+	page, err := connected.client.ReadEvents(r.ctx, api.ReadEventsRequest{
+		Realm: connected.name, After: api.Cursor(max(connected.start.Position, 1) - 1), Limit: 1, FoundingID: new(api.CurrentFounding),
+	})
+	connected.startCursor = page.Cursor
+	return connected, err
 }
 
 func (r *run) connectLocalRealm(local *fleet.Realm) (*realm, error) {
@@ -199,7 +205,7 @@ func (r *realm) fetchEnd(ctx context.Context, origin string) (api.Position, erro
 
 // waitForEvent blocks until the realm has served the event of origin at position.
 func (r *realm) waitForEvent(origin string, position api.Position) error {
-	for _, err := range api.SubscribeEvents(r.ctx, r.client, api.ReadEventsRequest{Realm: origin, After: api.Cursor(position - 1), Limit: 1}) {
+	for _, err := range api.SubscribeEvents(r.ctx, r.client, api.ReadEventsRequest{Realm: origin, After: api.Cursor(position - 1), Limit: 1, FoundingID: new(api.CurrentFounding)}) {
 		return err
 	}
 	return r.ctx.Err()
@@ -224,7 +230,7 @@ func (r *realm) fillHistory(writer *load.Writer, history load.History) (float64,
 
 // newReplayRequest returns the replay of everything that the realm has stored since the run connected.
 func (r *realm) newReplayRequest() api.ReadEventsRequest {
-	return api.ReadEventsRequest{Realm: r.name, After: api.Cursor(r.start.Position), Limit: api.MaxPageEvents}
+	return api.ReadEventsRequest{Realm: r.name, After: r.startCursor, Limit: api.MaxPageEvents}
 }
 
 // loadedRealm is the realm of a Target after its history has been appended.

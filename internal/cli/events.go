@@ -25,6 +25,7 @@ type eventPrinter struct {
 	backward           bool
 	stale              bool
 	requiredGeneration *api.Generation
+	foundingID         *api.FoundingID
 
 	printedCount uint64
 	progress     *progressLine
@@ -39,12 +40,16 @@ func (p *eventPrinter) addFlags(command *cobra.Command) {
 	flags.Uint64Var(&p.minPosition, "min-position", 0, "wait until the realm is readable up to this position")
 	flags.BoolVarP(&p.follow, "follow", "f", false, "continue with live events until interrupted")
 	flags.BoolVar(&p.backward, "backward", false, "newest first")
-	flags.Func("generation", "`number` of resolved forks of the mirror when the start was read; fails if a later fork has replaced it (default: the current one)", func(text string) error {
+	flags.Func("generation", "`number` of resolved forks of the mirror when the start was read; fails if a later fork has replaced it", func(text string) error {
 		number, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
 			return errors.New("must be a non-negative integer")
 		}
 		p.requiredGeneration = new(api.Generation(number))
+		return nil
+	})
+	flags.Func("founding-id", "founding `ID` of the realm when the start was read, or \"current\" for a position or version of the current history", func(text string) error {
+		p.foundingID = new(api.FoundingID(text))
 		return nil
 	})
 	addConsistencyFlag(command, &p.stale)

@@ -23,7 +23,8 @@ func newReadCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request := api.ReadStreamRequest{
 				Stream: arguments[0], From: api.Version(from), Backward: printer.backward, Limit: printer.selectPageLimit(),
-				Stale: printer.stale, Wait: printer.follow, MinPosition: api.Position(printer.minPosition), Generation: printer.requiredGeneration,
+				Stale: printer.stale, Wait: printer.follow, MinPosition: api.Position(printer.minPosition),
+				Generation: printer.requiredGeneration, FoundingID: printer.foundingID,
 			}
 			if request.Backward && !command.Flags().Changed("from") {
 				request.From = api.StreamEnd

@@ -27,7 +27,8 @@ func newReplayCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			request.Backward, request.Limit, request.Stale = printer.backward, printer.selectPageLimit(), printer.stale
-			request.Wait, request.MinPosition, request.Generation = printer.follow, api.Position(printer.minPosition), printer.requiredGeneration
+			request.Wait, request.MinPosition = printer.follow, api.Position(printer.minPosition)
+			request.Generation, request.FoundingID = printer.requiredGeneration, printer.foundingID
 			return withClient(command, request.Realm, func(ctx context.Context, store *client.Client) error {
 				if !command.Flags().Changed("consumer") {
 					return printer.printReplay(api.ReplayPages(ctx, store, request), func(api.Event) {})

@@ -76,7 +76,7 @@ func (f *fold) withState(ctx context.Context, use func(*model.State)) error {
 
 func (f *fold) newRequest() api.ReadEventsRequest {
 	return api.ReadEventsRequest{
-		Realm: f.config.Realm, After: f.cursor, Stale: true,
+		Realm: f.config.Realm, After: f.cursor, Stale: true, FoundingID: new(api.CurrentFounding),
 		Filter: api.Filter{StreamPrefix: model.StreamPrefix(f.config.Realm)},
 	}
 }
@@ -137,7 +137,9 @@ func (f *fold) loadCheckpoint(ctx context.Context) error {
 		saved, err = model.DecodeCheckpoint(data)
 	}
 	if err == nil {
-		page, readErr := f.config.Store.ReadEvents(ctx, api.ReadEventsRequest{Realm: f.config.Realm, After: api.Cursor(saved.State.Position) - 1, Limit: 1})
+		page, readErr := f.config.Store.ReadEvents(ctx, api.ReadEventsRequest{
+			Realm: f.config.Realm, After: api.Cursor(saved.State.Position) - 1, Limit: 1, FoundingID: new(api.CurrentFounding),
+		})
 		if api.IsTransient(readErr) {
 			return readErr
 		}

@@ -51,7 +51,8 @@ func (q *query) scanByCreation(kind model.Kind, eventType string, listOpen func(
 				err = q.visitOpenItems(listOpen, visit)
 			default:
 				err = q.visitFirstEvents(api.ReadEventsRequest{
-					Realm: realm, After: api.Cursor(before), Backward: true, Stale: true, Limit: 2 * api.DefaultBuildListLimit,
+					Realm: realm, After: api.Cursor(before), FoundingID: new(api.CurrentFounding),
+					Backward: true, Stale: true, Limit: 2 * api.DefaultBuildListLimit,
 					Filter: api.Filter{StreamPrefix: kind.Stream(realm, ""), Types: []string{eventType}},
 				}, visit)
 			}

@@ -53,7 +53,7 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 		return page, err
 	}
 	plan := readPlan{realm: request.Realm, isStale: request.Stale, minPosition: request.MinPosition, foundingID: request.FoundingID}
-	plan.checkGeneration = func(view *machine.View) error { return view.CheckEventsGeneration(&request) }
+	plan.checkGeneration = func(view *machine.View) error { return view.CheckReplayStart(request) }
 	if request.Wait && !request.Backward {
 		plan.watchKey, plan.interval = watchKey{name: request.Filter.StreamPrefix, isPrefix: true}, recheckInterval
 		if request.Realm != "" && !strings.HasPrefix(plan.watchKey.name, request.Realm+"/") {
@@ -76,7 +76,7 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 		}
 		page.FoundingID = s.getFoundingID()
 		request.Advance(page)
-		return len(page.Events) > 0 || !page.End || isOverdue && page.Cursor > after, nil
+		return len(page.Events) > 0 || !page.End || isOverdue && page.Cursor != after, nil
 	})
 	return page, err
 }
@@ -100,6 +100,15 @@ func (s *Store) ListStreams(ctx context.Context, request api.ListStreamsRequest)
 func (s *Store) AssignCursors(ctx context.Context, stream string, events []api.Event) error {
 	realm, _ := api.SplitStream(stream)
 	return s.readOnce(ctx, true, func(view *machine.View) error { return view.AssignCursors(realm, events) })
+}
+
+// ReadRealmID returns the random ID that `realmlog init` gave the realm. A restore keeps it.
+func (s *Store) ReadRealmID(ctx context.Context) (realmID string, err error) {
+	err = s.readOnce(ctx, true, func(view *machine.View) (err error) {
+		realmID, err = view.ReadRealmID()
+		return err
+	})
+	return realmID, err
 }
 
 // readPlan says when a read may start and what it waits for.
@@ -181,12 +190,12 @@ func (s *Store) getFoundingID() api.FoundingID {
 	return id
 }
 
-// checkFoundingID returns an error unless required is nil, empty or the ID of this realm.
+// checkFoundingID returns an error unless required is nil, empty, api.CurrentFounding or the ID of this realm.
 func (s *Store) checkFoundingID(required *api.FoundingID) error {
 	switch current := s.getFoundingID(); {
 	case current == "":
 		return s.newNoDataError()
-	case required == nil || *required == "" || *required == current:
+	case required == nil || *required == "" || *required == current || *required == api.CurrentFounding:
 		return nil
 	default:
 		return api.Errorf(api.CodeFailedPrecondition, "the realm of node %s was restored or founded again during this read (founding ID %q, expected %.80q); "+

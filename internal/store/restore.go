@@ -51,7 +51,7 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 	if err != nil {
 		return s.convertError(ctx, err)
 	}
-	header := backup.Header{Manifest: manifest, After: min(request.After, manifest.OwnMark.Position-1)}
+	header := backup.Header{Manifest: manifest, After: min(request.After, manifest.OwnMark.Position-1), IsFull: request.Realm == ""}
 	return s.convertError(ctx, backup.Write(output, header, func(logIndex int, buffer []byte, positions eventlog.Range) (chunk []byte, last api.Position, err error) {
 		err = s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() (err error) {
 			chunk, last, err = logs[logIndex].Export(buffer, positions, backupChunkBytes)
@@ -129,6 +129,7 @@ func (s *Store) stageBackup(input io.Reader) (*machine.Staging, error) {
 	if err != nil {
 		return nil, err
 	}
+	staging.IsFullBackup = reader.IsFull
 	if err := vfs.WriteFileAtomic(s.config.FS, s.buildPath(stagedMarker), nil); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -74,8 +75,67 @@ func TestRestoreRefusesBadBackupsAndResumesAfterInterruption(t *testing.T) {
 	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
 	_, err = target.restoreBackup(remainder)
 	require.NoError(t, err)
-	request := api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: "hq/batch"}}
+	request := api.ReadEventsRequest{Realm: "hq", Filter: api.Filter{StreamPrefix: "hq/batch"}}
 	require.Equal(t, source.replay(request), target.replay(request))
+}
+
+// requireCursorsResumeUpTo checks that a replay of realm continues in both directions from the
+// cursors of the first sharedCount events, and that it refuses the cursors of the others.
+func (n *testNode) requireCursorsResumeUpTo(realm string, events []api.Event, sharedCount int) {
+	t, current := n.realm.t, n.replay(api.ReadEventsRequest{Realm: realm})
+	for index, event := range events {
+		for _, isBackward := range []bool{false, true} {
+			request := api.ReadEventsRequest{Realm: realm, After: event.Cursor, Backward: isBackward, Limit: 1, Stale: index%2 == 0}
+			if index >= sharedCount {
+				_, err := n.readEvents(request)
+				require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err), "%+v", request)
+				continue
+			}
+			expected := current[index+1:]
+			if isBackward {
+				expected = slices.Clone(current[:index])
+				slices.Reverse(expected)
+			}
+			require.Equal(t, event, current[index])
+			require.Equal(t, expected, append([]api.Event{}, n.replay(request)...))
+		}
+	}
+}
+
+func TestCursorsOfEveryIncarnationResumeOnlyInTheRestoredPrefix(t *testing.T) {
+	t.Parallel()
+	type savedReplay struct {
+		realm       string
+		events      []api.Event
+		sharedCount int
+	}
+	var replays []*savedReplay
+	var fullBackupCount int
+	node := startRealm(t, nil).nodes[0]
+	// A backup of realm "hq" lacks the merged order.
+	for index, backupRealm := range []string{"", "", "hq", ""} {
+		node.appendEvent("hq/orders", fmt.Sprint("kept-", index))
+		data := node.takeBackup(api.BackupRequest{Realm: backupRealm})
+		if backupRealm == "" {
+			fullBackupCount = int(node.Status().Position)
+		}
+		node.appendEvent("hq/orders", "lost")
+		for _, realm := range []string{"", "hq"} {
+			events := node.replay(api.ReadEventsRequest{Realm: realm})
+			replays = append(replays, &savedReplay{realm, events, len(events) - 1})
+			require.Equal(t, events[len(events)-1].Cursor, node.Status().Cursor)
+		}
+		node = startEmptyRealm(t, nil).nodes[0]
+		_, err := node.restoreBackup(data)
+		require.NoError(t, err)
+		node.appendEvent("hq/orders", fmt.Sprint("new-", index))
+		for _, saved := range replays {
+			if saved.realm == "" && backupRealm != "" {
+				saved.sharedCount = min(saved.sharedCount, fullBackupCount)
+			}
+			node.requireCursorsResumeUpTo(saved.realm, saved.events, saved.sharedCount)
+		}
+	}
 }
 
 func TestResolvingAForkEndsTheSubscriptionsOfItsRealm(t *testing.T) {

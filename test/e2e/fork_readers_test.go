@@ -164,7 +164,7 @@ func TestHTTPCursorsAndCommandsNameTheGeneration(t *testing.T) {
 		return page.Cursor
 	}
 	require.EqualValues(t, 7, readCursor("&after=6&limit=1"))
-	require.Equal(t, "id: 7\n", local.readFirstSubscriptionLine(streamPath, "6"))
+	require.Regexp(t, "^id: 7-", local.readFirstSubscriptionLine(streamPath, "6"))
 
 	local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
 	local.requireMirrored("hq", "site-01")
@@ -176,8 +176,8 @@ func TestHTTPCursorsAndCommandsNameTheGeneration(t *testing.T) {
 	require.Equal(t, "1:7", readCursor("&after=6&generation=1&limit=1"))
 	for _, path := range []string{replayPath, streamPath} {
 		require.Contains(t, local.readFirstSubscriptionLine(path, "6"), api.CodeFailedPrecondition)
-		require.Equal(t, "id: 1:2\n", local.readFirstSubscriptionLine(path, "1"))
-		require.Equal(t, "id: 1:7\n", local.readFirstSubscriptionLine(path, "1:6"))
+		require.Regexp(t, "^id: 2-", local.readFirstSubscriptionLine(path, "1"))
+		require.Regexp(t, "^id: 7-", local.readFirstSubscriptionLine(path, "1:6"))
 		for _, malformed := range []string{"1:", ":6", "x:6", "1:2:3"} {
 			require.Contains(t, local.readFirstSubscriptionLine(path, malformed), api.CodeInvalidArgument)
 		}

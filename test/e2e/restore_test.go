@@ -19,6 +19,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 	"github.com/kolvana/realmlog/internal/vfs"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -88,7 +89,7 @@ func (f restoreFleet) requirePrefix(realm, origin string, expected []api.Event) 
 // requireMirrored checks that realm receives the current events of origin, and returns them.
 func (f restoreFleet) requireMirrored(realm, origin string) []api.Event {
 	f.t.Helper()
-	events := f.replay(origin+"-1", origin)
+	events := machinetest.UsePositionCursors(f.replay(origin+"-1", origin))
 	f.WaitForPosition(realm, origin, api.Position(len(events)))
 	f.requirePrefix(realm, origin, events)
 	require.False(f.t, reportsFork(f.FetchStatus(realm+"-1")))

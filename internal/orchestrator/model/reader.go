@@ -43,7 +43,7 @@ func (r Reader) Exists(stream string) (bool, error) {
 
 // VisitEvents calls visit for the events of stream from the given version, until it returns false or an error.
 func (r Reader) VisitEvents(stream string, from api.Version, visit func(api.Event) (bool, error)) error {
-	for request := (api.ReadStreamRequest{Stream: stream, From: from}); ; {
+	for request := (api.ReadStreamRequest{Stream: stream, From: from, FoundingID: new(api.CurrentFounding)}); ; {
 		page, err := r.ReadPage(request)
 		for _, event := range page.Events {
 			if continues, err := visit(event); !continues || err != nil {

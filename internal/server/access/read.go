@@ -42,6 +42,9 @@ func (b backend) AssignCursors(ctx context.Context, stream string, events []api.
 	return b.inner.AssignCursors(ctx, stream, events)
 }
 
+// ReadRealmID needs no grant, like AssignCursors.
+func (b backend) ReadRealmID(ctx context.Context) (string, error) { return b.inner.ReadRealmID(ctx) }
+
 // ListStreams lists each readable prefix in turn. Filtering one list could
 // produce an empty page, which has no last name to continue after.
 func (b backend) ListStreams(ctx context.Context, request api.ListStreamsRequest) (list api.StreamList, err error) {

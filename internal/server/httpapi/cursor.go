@@ -1,29 +1,21 @@
 package httpapi
 
 import (
-	"strconv"
+	"fmt"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
 )
 
-// appendCursor appends a cursor or version as NUMBER in generation 0, and otherwise as GENERATION:NUMBER.
-func appendCursor(buffer []byte, generation api.Generation, number uint64) []byte {
-	if generation > 0 {
-		buffer = append(strconv.AppendUint(buffer, uint64(generation), 10), ':')
-	}
-	return strconv.AppendUint(buffer, number, 10)
-}
-
-// formatPageCursor returns the JSON value of the cursor of page.
+// formatPageCursor returns the JSON value of the cursor of page: NUMBER in generation 0, and otherwise GENERATION:NUMBER.
 func formatPageCursor(page api.EventPage) any {
 	if page.Generation == 0 {
 		return page.Cursor
 	}
-	return string(appendCursor(nil, page.Generation, uint64(page.Cursor)))
+	return fmt.Sprintf("%d:%d", page.Generation, page.Cursor)
 }
 
-// parseCursor parses what appendCursor wrote. A plain number has defaultGeneration.
+// parseCursor parses what formatPageCursor returned. A plain number has defaultGeneration.
 func (q *query) parseCursor(name, text string, defaultGeneration *api.Generation) (*api.Generation, int64) {
 	generationText, numberText, _ := strings.Cut(text, ":")
 	if generationText == "" || numberText == "" {
@@ -40,11 +32,19 @@ func (q *query) takeGeneration() *api.Generation {
 	return nil
 }
 
+// takeFoundingID returns nil if there is no founding_id parameter.
+func (q *query) takeFoundingID() *api.FoundingID {
+	if text := q.takeText("founding_id"); text != "" {
+		return new(api.FoundingID(text))
+	}
+	return nil
+}
+
 // takeAfter consumes the parameters after and generation. A plain cursor without
 // a generation is of generation 0, because only those pages return one.
-func (q *query) takeAfter() (*api.Generation, api.Cursor) {
+func (q *query) takeAfter(foundingID *api.FoundingID) (*api.Generation, api.Cursor) {
 	generation, after := q.parseCursor("after", q.takeText("after"), q.takeGeneration())
-	if generation == nil && after > 0 {
+	if generation == nil && after > 0 && (foundingID == nil || *foundingID != api.CurrentFounding) {
 		generation = new(api.Generation)
 	}
 	return generation, api.Cursor(after)

@@ -31,6 +31,7 @@ func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) 
 	selection := api.ReadStreamRequest{
 		Stream:      request.PathValue("name"),
 		Generation:  parameters.takeGeneration(),
+		FoundingID:  parameters.takeFoundingID(),
 		Backward:    parameters.takeBackward(),
 		Limit:       parameters.takeLimit(),
 		Stale:       parameters.takeStale(),
@@ -52,14 +53,16 @@ func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) 
 		LastVersion api.Version       `json:"last_version"`
 		Sealed      bool              `json:"sealed"`
 		Generation  api.Generation    `json:"generation,omitempty"`
+		FoundingID  api.FoundingID    `json:"founding_id"`
 		Mirror      *api.MirrorStatus `json:"mirror,omitempty"`
-	}{page.LastVersion, page.Sealed, page.Generation, page.Mirror})
+	}{page.LastVersion, page.Sealed, page.Generation, page.FoundingID, page.Mirror})
 }
 
 func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) error {
 	parameters := parseQuery(request)
 	selection := api.ReadEventsRequest{
 		Realm:       parameters.takeText("realm"),
+		FoundingID:  parameters.takeFoundingID(),
 		Backward:    parameters.takeBackward(),
 		Limit:       parameters.takeLimit(),
 		Stale:       parameters.takeStale(),
@@ -71,7 +74,7 @@ func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) 
 			Until:        parameters.takeTime("until"),
 		},
 	}
-	selection.Generation, selection.After = parameters.takeAfter()
+	selection.Generation, selection.After = parameters.takeAfter(selection.FoundingID)
 	if acceptsEventStream(request) {
 		return h.subscribeToEvents(writer, request, parameters, selection)
 	}
@@ -84,8 +87,9 @@ func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) 
 		Cursor     any               `json:"cursor"`
 		End        bool              `json:"end"`
 		Generation api.Generation    `json:"generation,omitempty"`
+		FoundingID api.FoundingID    `json:"founding_id"`
 		Mirror     *api.MirrorStatus `json:"mirror,omitempty"`
-	}{formatPageCursor(page), page.End, page.Generation, page.Mirror})
+	}{formatPageCursor(page), page.End, page.Generation, page.FoundingID, page.Mirror})
 }
 
 // chargeReads charges the pages that handle reads to the node's read budget.

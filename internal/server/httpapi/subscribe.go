@@ -31,17 +31,6 @@ func acceptsEventStream(request *http.Request) bool {
 	return false
 }
 
-// parseLastEventID returns generation and lastID unchanged if request does not resume a subscription.
-func parseLastEventID(request *http.Request, parameters *query, isBackward bool, generation *api.Generation, lastID int64) (*api.Generation, int64) {
-	if isBackward {
-		parameters.fail("direction must be forward in a subscription")
-	}
-	if text := request.Header.Get("Last-Event-ID"); text != "" {
-		return parameters.parseCursor("Last-Event-ID", text, new(api.Generation))
-	}
-	return generation, lastID
-}
-
 // selectProbeLimit returns 1, or an invalid limit so that the read refuses it.
 func selectProbeLimit(limit int) int {
 	if limit > api.MaxPageEvents {
@@ -52,11 +41,15 @@ func selectProbeLimit(limit int) int {
 
 // subscribeToStream reads once before it answers, so that a refusal has its HTTP status.
 func (h *handler) subscribeToStream(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadStreamRequest) error {
-	generation, lastID := parseLastEventID(request, parameters, selection.Backward, selection.Generation, int64(selection.From)-1)
-	selection.Generation, selection.From = generation, api.Version(lastID+1)
-	probe := selection
-	probe.MinPosition, probe.Limit = 0, selectProbeLimit(selection.Limit)
-	page, err := callRead(request.Context(), parameters, h.backend.ReadStream, probe)
+	lastID := parseLastEventID(request, parameters, selection.Backward)
+	page, err := callRead(request.Context(), parameters, func(ctx context.Context, selection *api.ReadStreamRequest) (api.StreamPage, error) {
+		if err := lastID.resumeStream(ctx, h.backend, selection); err != nil {
+			return api.StreamPage{}, err
+		}
+		probe := *selection
+		probe.MinPosition, probe.Limit = 0, selectProbeLimit(selection.Limit)
+		return h.backend.ReadStream(ctx, probe)
+	}, &selection)
 	if err != nil && api.CodeOf(err) != api.CodeNotFound {
 		return err
 	}
@@ -67,38 +60,40 @@ func (h *handler) subscribeToStream(writer http.ResponseWriter, request *http.Re
 	}
 	selection.Wait = true
 	sendPages(request.Context(), writer, service.ReadStreamPages(request.Context(), h.backend, selection),
-		func(page api.StreamPage) ([]api.Event, api.Generation) { return page.Events, page.Generation },
-		func(event *api.Event) uint64 { return uint64(event.Version) })
+		func(page api.StreamPage) []api.Event { return page.Events }, appendStreamEventID)
 	return nil
 }
 
 // subscribeToEvents is subscribeToStream for a replay.
 func (h *handler) subscribeToEvents(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadEventsRequest) error {
-	generation, lastID := parseLastEventID(request, parameters, selection.Backward, selection.Generation, int64(selection.After))
-	selection.Generation, selection.After = generation, api.Cursor(lastID)
-	probe := selection
-	probe.MinPosition, probe.Limit = 0, selectProbeLimit(selection.Limit)
-	if _, err := callRead(request.Context(), parameters, h.backend.ReadEvents, probe); err != nil {
+	lastID := parseLastEventID(request, parameters, selection.Backward)
+	_, err := callRead(request.Context(), parameters, func(ctx context.Context, selection *api.ReadEventsRequest) (api.EventPage, error) {
+		if err := lastID.resumeReplay(ctx, h.backend, selection); err != nil {
+			return api.EventPage{}, err
+		}
+		probe := *selection
+		probe.MinPosition, probe.Limit = 0, selectProbeLimit(selection.Limit)
+		return h.backend.ReadEvents(ctx, probe)
+	}, &selection)
+	if err != nil {
 		return err
 	}
 	selection.Wait = true
 	sendPages(request.Context(), writer, service.ReplayPages(request.Context(), h.backend, selection),
-		func(page api.EventPage) ([]api.Event, api.Generation) { return page.Events, page.Generation },
-		func(event *api.Event) uint64 { return uint64(event.Cursor) })
+		func(page api.EventPage) []api.Event { return page.Events }, appendReplayEventID)
 	return nil
 }
 
 // sendPages writes each event as a server-sent event, and a final error as one of type "error".
-func sendPages[Page any](ctx context.Context, writer http.ResponseWriter, pages iter.Seq2[Page, error], extractEvents func(Page) ([]api.Event, api.Generation), extractID func(*api.Event) uint64) {
+func sendPages[Page any](ctx context.Context, writer http.ResponseWriter, pages iter.Seq2[Page, error], extractEvents func(Page) []api.Event, appendID event.EncodeFunc) {
 	writer.Header().Set("Content-Type", "text/event-stream")
 	writer.Header().Set("Cache-Control", "no-store")
 	stream := &eventStream{writer: writer}
 	// This flushes the headers.
 	stream.send(func(io.Writer) error { return nil })
 	defer stream.startKeepalives(ctx)()
-	var generation api.Generation
 	encode := func(buffer []byte, event *api.Event) []byte {
-		buffer = appendCursor(append(buffer, "id: "...), generation, extractID(event))
+		buffer = appendID(append(buffer, "id: "...), event)
 		return append(eventjson.AppendEventLine(append(buffer, "\ndata: "...), event), "\n\n"...)
 	}
 	for page, err := range pages {
@@ -106,8 +101,7 @@ func sendPages[Page any](ctx context.Context, writer http.ResponseWriter, pages 
 			body, _ := json.Marshal(errorBody{api.AsError(err, api.CodeInternal)})
 			stream.sendText(fmt.Sprintf("event: error\ndata: %s\n\n", body))
 		}
-		var events []api.Event
-		if events, generation = extractEvents(page); err != nil || !stream.sendEvents(ctx, events, encode) {
+		if err != nil || !stream.sendEvents(ctx, extractEvents(page), encode) {
 			return
 		}
 	}

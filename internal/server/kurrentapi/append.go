@@ -117,9 +117,9 @@ func (s streamsServer) toSuccess(ctx context.Context, result api.AppendResult) *
 	}
 	last := []api.Event{{Position: result.Position}}
 	// The append has committed, so an error here must not fail it.
-	if s.backend.AssignCursors(ctx, result.Stream, last) == nil && last[0].Cursor > 0 {
-		cursor := uint64(last[0].Cursor)
-		success.PositionOption = &streams.AppendResp_Success_Position{Position: &streams.AppendResp_Position{CommitPosition: cursor, PreparePosition: cursor}}
+	if base, err := s.readPositionBase(ctx); err == nil && s.backend.AssignCursors(ctx, result.Stream, last) == nil && last[0].Cursor > 0 {
+		position := base.toPosition(last[0].Cursor)
+		success.PositionOption = &streams.AppendResp_Success_Position{Position: &streams.AppendResp_Position{CommitPosition: position, PreparePosition: position}}
 	}
 	return &streams.AppendResp{Result: &streams.AppendResp_Success_{Success: success}}
 }

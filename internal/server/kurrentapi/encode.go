@@ -37,12 +37,13 @@ const (
 )
 
 // responseOverheadBytes estimates the size of a response apart from its event's names and payloads.
-const responseOverheadBytes = 128
+const responseOverheadBytes = 144
 
 // eventEncoder writes the ReadResp of an event. The generated code needs
 // reflection, a map and a dozen allocations for each.
 type eventEncoder struct {
 	names         namespace
+	base          positionBase
 	usesStringIDs bool
 	header        []byte
 }
@@ -50,10 +51,10 @@ type eventEncoder struct {
 func (e *eventEncoder) appendResponse(buffer []byte, event *api.Event) []byte {
 	e.header = e.appendHeader(e.header[:0], event)
 	recordBytes := len(e.header) + countFieldBytes(len(event.Metadata)) + countFieldBytes(len(event.Data))
-	buffer = startField(buffer, responseEventField, countFieldBytes(recordBytes)+1+protowire.SizeVarint(uint64(event.Cursor)))
+	buffer = startField(buffer, responseEventField, countFieldBytes(recordBytes)+1+protowire.SizeVarint(e.base.toPosition(event.Cursor)))
 	buffer = append(startField(buffer, readEventRecordField, recordBytes), e.header...)
 	buffer = appendText(appendText(buffer, recordMetadataField, event.Metadata), recordDataField, event.Data)
-	return appendNumber(buffer, readEventPositionField, uint64(event.Cursor))
+	return appendNumber(buffer, readEventPositionField, e.base.toPosition(event.Cursor))
 }
 
 // appendHeader appends the fields of a RecordedEvent that precede its payloads.
@@ -62,7 +63,7 @@ func (e *eventEncoder) appendHeader(buffer []byte, event *api.Event) []byte {
 	name := e.names.formatName(event.Stream)
 	buffer = appendText(startField(buffer, recordStreamField, countFieldBytes(len(name))), streamNameField, name)
 	buffer = appendNumber(buffer, recordRevisionField, uint64(event.Version))
-	buffer = appendNumber(appendNumber(buffer, recordPrepareField, uint64(event.Cursor)), recordCommitField, uint64(event.Cursor))
+	buffer = appendNumber(appendNumber(buffer, recordPrepareField, e.base.toPosition(event.Cursor)), recordCommitField, e.base.toPosition(event.Cursor))
 	contentType := jsonContentType
 	if event.Binary {
 		contentType = binaryContentType

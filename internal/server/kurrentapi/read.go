@@ -22,6 +22,7 @@ type readCall struct {
 	ctx     context.Context
 	call    streams.Streams_ReadServer
 	options *streams.ReadReq_Options
+	base    positionBase
 
 	isSubscription, isBackward bool
 	// remainingCount is how many more events the client has requested.
@@ -40,7 +41,10 @@ func (s streamsServer) Read(request *streams.ReadReq, call streams.Streams_ReadS
 	return convertError(call, r.serveRequest())
 }
 
-func (r *readCall) serveRequest() error {
+func (r *readCall) serveRequest() (err error) {
+	if r.base, err = r.readPositionBase(r.ctx); err != nil {
+		return err
+	}
 	switch {
 	case r.options.GetCountOption() == nil || r.options.GetStreamOption() == nil:
 		return api.Errorf(api.CodeInvalidArgument, "a read needs stream_option and count_option")
@@ -86,7 +90,7 @@ func (r *readCall) encodeEvents(events []api.Event) (data *[]byte, ends []int) {
 	}
 	data, ends = bufferpool.Get(byteCount), make([]int, len(events))
 	*data = (*data)[:0]
-	encoder := eventEncoder{names: r.names, usesStringIDs: r.options.GetUuidOption().GetString_() != nil}
+	encoder := eventEncoder{names: r.names, base: r.base, usesStringIDs: r.options.GetUuidOption().GetString_() != nil}
 	for index := range events {
 		*data = encoder.appendResponse(*data, &events[index])
 		ends[index] = len(*data)

@@ -11,7 +11,7 @@ import (
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
-// allReader serves $all, which is the merged order. A position is a cursor.
+// allReader serves $all, which is the merged order.
 type allReader struct {
 	*readCall
 	filter eventFilter
@@ -25,11 +25,11 @@ func (r *readCall) serveAll() error {
 	if err != nil {
 		return err
 	}
-	start := api.Cursor(r.options.GetAll().GetPosition().GetCommitPosition())
+	start := r.options.GetAll().GetPosition().GetCommitPosition()
 	// Some clients represent the end as position -1.
 	startsAtEnd := r.options.GetAll().GetEnd() != nil || start >= math.MaxInt64
 	all := &allReader{readCall: r, filter: filter, request: api.ReadEventsRequest{
-		After: start, Backward: r.isBackward, Filter: api.Filter{StreamPrefix: filter.findStreamPrefix()},
+		After: r.base.toCursor(start), Backward: r.isBackward, Filter: api.Filter{StreamPrefix: filter.findStreamPrefix()},
 	}}
 	if !filter.isSet() {
 		all.request.Limit = r.selectPageLimit()
@@ -69,7 +69,7 @@ func (a *allReader) serveSubscription(startsAtEnd bool) error {
 	if err := a.sendPages(); err != nil {
 		return err
 	}
-	position := &streams.ReadResp_Position{CommitPosition: uint64(a.request.After), PreparePosition: uint64(a.request.After)}
+	position := &streams.ReadResp_Position{CommitPosition: a.base.toPosition(a.request.After), PreparePosition: a.base.toPosition(a.request.After)}
 	if err := a.sendCaughtUp(&streams.ReadResp_CaughtUp{Position: position}); err != nil {
 		return err
 	}
@@ -107,6 +107,6 @@ func (a *allReader) sendCheckpointIfDue() error {
 		return nil
 	}
 	a.lastCheckpoint = a.request.After
-	checkpoint := &streams.ReadResp_Checkpoint{CommitPosition: uint64(a.lastCheckpoint), PreparePosition: uint64(a.lastCheckpoint), Timestamp: timestamppb.Now()}
+	checkpoint := &streams.ReadResp_Checkpoint{CommitPosition: a.base.toPosition(a.lastCheckpoint), PreparePosition: a.base.toPosition(a.lastCheckpoint), Timestamp: timestamppb.Now()}
 	return a.call.Send(&streams.ReadResp{Content: &streams.ReadResp_Checkpoint_{Checkpoint: checkpoint}})
 }

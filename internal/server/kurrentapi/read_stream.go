@@ -52,18 +52,20 @@ func (r *readCall) sendStream(request *api.ReadStreamRequest) error {
 
 // subscribeToStream finds the end before it confirms, so that no event appended after the confirmation is skipped.
 func (r *readCall) subscribeToStream(request api.ReadStreamRequest) error {
-	end, err := r.backend.ReadStream(r.ctx, api.ReadStreamRequest{Stream: request.Stream, From: api.StreamEnd})
+	_, isResumed := r.options.GetStream().GetRevisionOption().(*streams.ReadReq_Options_StreamOptions_Revision)
+	end, err := r.backend.ReadStream(r.ctx, api.ReadStreamRequest{Stream: request.Stream, From: api.StreamEnd, FoundingID: new(api.CurrentFounding)})
 	if api.CodeOf(err) == api.CodeNotFound {
 		end.LastVersion = api.NoStream
 	} else if err != nil {
 		return err
 	}
-	request.Generation = &end.Generation
-	switch r.options.GetStream().GetRevisionOption().(type) {
-	case *streams.ReadReq_Options_StreamOptions_Revision:
+	switch realm, _ := api.SplitStream(request.Stream); {
+	case r.options.GetStream().GetEnd() != nil:
+		request.From, request.Generation = end.LastVersion+1, &end.Generation
+	case isResumed && request.From > end.LastVersion && realm == string(r.names):
+		return api.Errorf(api.CodeFailedPrecondition, "stream %q has no revision %d: the realm may have been restored or founded again; subscribe again from the start", request.Stream, request.From)
+	case isResumed:
 		request.From++
-	case *streams.ReadReq_Options_StreamOptions_End:
-		request.From = end.LastVersion + 1
 	}
 	if err := r.sendConfirmation(); err != nil {
 		return err

@@ -5,6 +5,7 @@ package kurrentapi
 import (
 	"context"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/gossip"
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/serverfeatures"
@@ -24,7 +25,7 @@ const maxDiscardedBytes = 4 * api.MaxAppendBytes
 
 // Register adds the protocol's services for a node of realm to server, which needs NewServerOption.
 func Register(server grpc.ServiceRegistrar, backend service.Backend, realm string) {
-	streams.RegisterStreamsServer(server, streamsServer{backend: backend, names: namespace(realm)})
+	streams.RegisterStreamsServer(server, streamsServer{backend: backend, names: namespace(realm), cachedBase: new(atomic.Uint64)})
 	gossip.RegisterGossipServer(server, gossipServer{backend: backend})
 	serverfeatures.RegisterServerFeaturesServer(server, featuresServer{})
 }
@@ -49,6 +50,8 @@ type streamsServer struct {
 	streams.UnimplementedStreamsServer
 	backend service.Backend
 	names   namespace
+	// cachedBase is the positionBase, or 0 until it has been read. It never changes in a process.
+	cachedBase *atomic.Uint64
 }
 
 var errDeletion = status.Error(codes.Unimplemented, "realmlog does not delete streams: events are permanent")

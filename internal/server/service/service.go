@@ -24,6 +24,8 @@ type Backend interface {
 	AppendAsync(ctx context.Context, requests []event.AppendRequest, done event.OutcomeHandler)
 	// AssignCursors sets the Cursor of events of stream, by their Position, to that in the merged order.
 	AssignCursors(ctx context.Context, stream string, events []api.Event) error
+	// ReadRealmID returns the random ID that `realmlog init` gave the realm. A restore keeps it.
+	ReadRealmID(ctx context.Context) (string, error)
 	// BriefStatus is Status without Mirrors and Links.
 	BriefStatus(ctx context.Context) (api.Status, error)
 }
@@ -35,6 +37,7 @@ type Store interface {
 	ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error)
 	ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error)
 	AssignCursors(ctx context.Context, stream string, events []api.Event) error
+	ReadRealmID(ctx context.Context) (string, error)
 	Status() api.Status
 	Init(ctx context.Context) error
 }
@@ -108,6 +111,11 @@ func (s *Service) ListStreams(ctx context.Context, request api.ListStreamsReques
 // AssignCursors implements Backend.
 func (s *Service) AssignCursors(ctx context.Context, stream string, events []api.Event) error {
 	return s.config.Store.AssignCursors(ctx, stream, events)
+}
+
+// ReadRealmID implements Backend.
+func (s *Service) ReadRealmID(ctx context.Context) (string, error) {
+	return s.config.Store.ReadRealmID(ctx)
 }
 
 func admitRead[Request, Page any](ctx context.Context, s *Service, read func(context.Context, Request) (Page, error), request Request) (page Page, err error) {

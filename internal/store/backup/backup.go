@@ -23,7 +23,7 @@ import (
 
 const (
 	magic          = "realmlog backup\n"
-	formatVersion  = 1
+	formatVersion  = 2
 	maxHeaderBytes = 16 << 20
 )
 
@@ -35,6 +35,8 @@ type Header struct {
 	Manifest machine.Manifest
 	// After is the count of events omitted from the start of the first log. It is below that log's end.
 	After api.Position
+	// IsFull is false for the backup of one log, and in format version 1, which ends before this field.
+	IsFull bool
 }
 
 // ExportFunc is eventlog.Log.Export for the log with the given index in Manifest.Marks.
@@ -43,6 +45,7 @@ type ExportFunc func(logIndex int, buffer []byte, positions eventlog.Range) ([]b
 // Write writes the backup that header describes.
 func Write(output io.Writer, header Header, export ExportFunc) error {
 	payload := codec.AppendBytes(binary.AppendUvarint(nil, uint64(header.After)), header.Manifest.Encode())
+	payload = codec.AppendBool(payload, header.IsFull)
 	buffer := codec.AppendBytes([]byte(magic), codec.EncodeEnvelope(formatVersion, payload))
 	_, err := output.Write(buffer)
 	written := header.After
@@ -102,6 +105,7 @@ func (r *Reader) readHeader() error {
 	if r.Manifest, err = machine.DecodeManifest(reader.Bytes()); err != nil {
 		return err
 	}
+	r.IsFull = reader.Len() > 0 && reader.Bool()
 	if r.After >= r.Manifest.OwnMark.Position {
 		reader.Fail()
 	}

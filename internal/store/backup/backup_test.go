@@ -2,12 +2,14 @@ package backup
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
@@ -18,7 +20,7 @@ func buildBackup(t testing.TB) []byte {
 	manifest, logs, err := hq.View().PlanBackup(api.BackupRequest{})
 	require.NoError(t, err)
 	var output bytes.Buffer
-	require.NoError(t, Write(&output, Header{Manifest: manifest}, func(logIndex int, buffer []byte, positions eventlog.Range) ([]byte, api.Position, error) {
+	require.NoError(t, Write(&output, Header{Manifest: manifest, IsFull: true}, func(logIndex int, buffer []byte, positions eventlog.Range) ([]byte, api.Position, error) {
 		return logs[logIndex].Export(buffer, positions, 1<<20)
 	}))
 	return output.Bytes()
@@ -37,6 +39,17 @@ func TestEveryTruncationAndEveryChangedByteIsDetected(t *testing.T) {
 			require.ErrorIs(t, err, ErrInvalid, "offset %d", offset)
 		}
 	}
+}
+
+func TestFormatVersion1IsReadWithoutTheFullBackupFlag(t *testing.T) {
+	reader, err := NewReader(bytes.NewReader(buildBackup(t)))
+	require.NoError(t, err)
+	require.True(t, reader.IsFull)
+	envelope := codec.EncodeEnvelope(1, codec.AppendBytes([]byte{0}, reader.Manifest.Encode()))
+	header, err := Check(io.MultiReader(bytes.NewReader(codec.AppendBytes([]byte(magic), envelope)), reader.input))
+	require.NoError(t, err)
+	require.False(t, header.IsFull)
+	require.Equal(t, reader.Manifest, header.Manifest)
 }
 
 func FuzzCheck(f *testing.F) {

@@ -105,7 +105,7 @@ func (b *batch) evaluateEntry(entry *core.Entry) error {
 		if entry.RealmID == "" {
 			return fmt.Errorf("%w: the first entry has no realm ID", codec.ErrMalformed)
 		}
-		first := newIncarnationEvent(b.realm, Incarnation{ID: entry.RealmID}, 0, b.entryTime)
+		first := newIncarnationEvent(b.realm, Incarnation{ID: entry.RealmID}, 0, b.entryTime, 0)
 		b.events = append(b.events, first)
 		b.registerLastEvent(new(b.own.NewLookup(first.Stream, first.ID)))
 	}

@@ -28,14 +28,16 @@ type incarnationData struct {
 	ParentIncarnationID string       `json:"parent_incarnation_id,omitempty"`
 	ParentPosition      api.Position `json:"parent_position,omitempty"`
 	ParentHash          string       `json:"parent_hash,omitempty"`
+	// MergedCount is the length of the merged order in a full backup, and otherwise 0.
+	MergedCount api.Cursor `json:"merged_count,omitempty"`
 }
 
 // newIncarnationEvent returns the first event of incarnation.
-func newIncarnationEvent(realm string, incarnation Incarnation, version api.Version, commitTime time.Time) api.Event {
+func newIncarnationEvent(realm string, incarnation Incarnation, version api.Version, commitTime time.Time, mergedCount api.Cursor) api.Event {
 	eventType, data := realmCreatedType, incarnationData{RealmID: incarnation.ID}
 	if incarnation.Parent.Position > 0 {
 		eventType, data = realmRestoredType, incarnationData{
-			IncarnationID: incarnation.ID, ParentIncarnationID: incarnation.ParentID,
+			IncarnationID: incarnation.ID, ParentIncarnationID: incarnation.ParentID, MergedCount: mergedCount,
 			ParentPosition: incarnation.Parent.Position, ParentHash: hex.EncodeToString(incarnation.Parent.Hash[:]),
 		}
 	}
@@ -58,12 +60,27 @@ func parseIncarnationEvent(stored api.Event) (Incarnation, error) {
 	return incarnation, err
 }
 
+// readMergedCount returns the MergedCount of the RealmRestored event at position.
+func readMergedCount(log *storage.Log, position api.Position) (api.Cursor, error) {
+	var data incarnationData
+	stored, err := readEvent(log, position)
+	if err == nil {
+		err = json.Unmarshal(stored.Data, &data)
+	}
+	return data.MergedCount, err
+}
+
 // loadLineage returns the lineage of the log of realm up to position limit.
 func loadLineage(log *storage.Log, realm string, limit api.Position) (Lineage, error) {
+	return loadIncarnations(log, realm, 0, limit)
+}
+
+// loadIncarnations is loadLineage without the incarnations before index first.
+func loadIncarnations(log *storage.Log, realm string, first api.Version, limit api.Position) ([]Incarnation, error) {
 	if limit == 0 {
 		return nil, nil
 	}
-	page, err := log.ReadStream(api.ReadStreamRequest{Stream: realm + realmStreamSuffix, Limit: api.MaxPageEvents}, limit)
+	page, err := log.ReadStream(api.ReadStreamRequest{Stream: realm + realmStreamSuffix, From: first, Limit: api.MaxPageEvents}, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -114,12 +131,12 @@ func planIncarnation(log *storage.Log, realm string, parent event.Mark, id strin
 }
 
 // appendRestoredEvent appends the RealmRestored event of fence to log, which must end at fence.Parent.
-func appendRestoredEvent(log *storage.Log, realm string, fence Fence) error {
+func appendRestoredEvent(log *storage.Log, realm string, fence Fence, mergedCount api.Cursor) error {
 	head, err := log.Head(realm+realmStreamSuffix, fence.Parent.Position)
 	if err != nil {
 		return err
 	}
-	return log.Append([]api.Event{newIncarnationEvent(realm, fence.Incarnation, head.Version+1, fence.Time)})
+	return log.Append([]api.Event{newIncarnationEvent(realm, fence.Incarnation, head.Version+1, fence.Time, mergedCount)})
 }
 
 func readEvent(log WritableLog, position api.Position) (api.Event, error) {

@@ -61,6 +61,8 @@ type Machine struct {
 	own    *storage.Log
 	merge  *eventlog.Log
 	view   atomic.Pointer[View]
+	// founding caches the result of View.loadFounding.
+	founding atomic.Pointer[founding]
 
 	batch batch
 	// needsInstall is true from the truncation of applied events until an Install completes.

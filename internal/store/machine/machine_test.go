@@ -265,6 +265,11 @@ func (r *modelRun) compareReplay(t *rapid.T) {
 			Since: drawTime(t), Until: drawTime(t),
 		}
 	}
+	if request.After > head && request.Realm != "site" && !request.Backward && !request.Stale {
+		_, err := r.node.View().ReadEvents(request)
+		require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
+		request.FoundingID = new(api.CurrentFounding)
+	}
 	var last api.EventPage
 	actual := machinetest.Replay(t, func(request api.ReadEventsRequest) (page api.EventPage, err error) {
 		last, err = r.node.View().ReadEvents(request)

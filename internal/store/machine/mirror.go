@@ -233,7 +233,7 @@ func (m *Machine) ReconcileMirror(origin string) (log *storage.Log, state Origin
 		err = copyPrefix(archive.log, log, history.Base.Position)
 	}
 	if err == nil && history.HasPendingFence() && log.End() == history.Watermark.Position {
-		err = appendRestoredEvent(log, origin, history.Fences[len(history.Fences)-1])
+		err = appendRestoredEvent(log, origin, history.Fences[len(history.Fences)-1], 0)
 	}
 	if err != nil {
 		return nil, Origin{}, err

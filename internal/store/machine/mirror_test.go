@@ -140,7 +140,7 @@ func TestFenceDiscardsAndRefusesTheOldIncarnation(t *testing.T) {
 	require.False(t, retries[1].Results[0].Duplicate, "the event at position 701 was lost")
 	hq.Mirror(restored, 702)
 	request := api.ReadEventsRequest{Realm: "site"}
-	require.Equal(t, restored.Replay(request), hq.Replay(request))
+	require.Equal(t, machinetest.UsePositionCursors(restored.Replay(request)), hq.Replay(request))
 }
 
 func TestResolvedForkKeepsBothHistoriesAndMergesEachEventOnce(t *testing.T) {
@@ -180,7 +180,7 @@ func TestResolvedForkKeepsBothHistoriesAndMergesEachEventOnce(t *testing.T) {
 			}
 			require.NoError(t, hq.Restore(hq.SaveCheckpoint()))
 
-			newEvents := successor.Replay(api.ReadEventsRequest{})
+			newEvents := machinetest.UsePositionCursors(successor.Replay(api.ReadEventsRequest{}))
 			require.Equal(t, newEvents, hq.Replay(api.ReadEventsRequest{Realm: "site"}))
 			for _, added := range newEvents[fork.totalShared:] {
 				added.Cursor = api.Cursor(len(mergedBefore) + 1)

@@ -108,7 +108,9 @@ func (v *View) ReadStreamWithin(request api.ReadStreamRequest, maxBytes int) (ap
 		request.Stream = replaceRealm(stream, found.name, found.realm)
 		page, err = found.log.ReadStreamWithin(request, limit, maxBytes)
 	}
-	page.Generation = v.Generation(realm)
+	if page.Generation = v.Generation(realm); err == nil && realm == v.machine.realm {
+		err = v.checkStreamEnd(&request, page.LastVersion)
+	}
 	if err == nil && page.LastVersion == api.NoStream && (!request.Wait || request.Backward) {
 		err = api.Errorf(api.CodeNotFound, "stream %q has no events", stream)
 	}
@@ -126,22 +128,37 @@ func (v *View) ReadEventsWithin(request api.ReadEventsRequest, maxBytes int) (ap
 		return api.EventPage{}, err
 	}
 	if request.Realm == "" {
-		return v.readMerged(&request, maxBytes)
+		return v.readMergedPage(&request, maxBytes)
 	}
-	found, err := v.openSource(request.Realm)
+	return v.readRealmPage(&request, maxBytes)
+}
+
+func (v *View) readMergedPage(request *api.ReadEventsRequest, maxBytes int) (api.EventPage, error) {
+	local, err := v.loadFounding()
 	if err == nil {
-		err = v.CheckEventsGeneration(&request)
+		err = v.decodeAfter(request, local.merged, v.newOrder().End())
 	}
 	if err != nil {
 		return api.EventPage{}, err
 	}
+	page, err := v.readMerged(request, maxBytes)
+	local.merged.encodePage(&page)
+	return page, err
+}
+
+func (v *View) readRealmPage(request *api.ReadEventsRequest, maxBytes int) (api.EventPage, error) {
+	found, ranges, err := v.resolveStart(request)
+	if err != nil {
+		return api.EventPage{}, err
+	}
 	request.Filter.StreamPrefix = replaceRealm(request.Filter.StreamPrefix, found.name, found.realm)
-	page, err := replayRealm(&found, &request, maxBytes)
+	page, err := replayRealm(&found, request, maxBytes)
+	ranges.encodePage(&page)
 	page.Generation = v.Generation(request.Realm)
 	return page, err
 }
 
-// window is the cursors that a replay has yet to examine: above after, up to last.
+// window is the indexes that a replay has yet to examine: above after, up to last.
 type window struct{ after, last api.Cursor }
 
 // newWindow returns the window of request in an order that ends at head.

@@ -10,6 +10,10 @@ import (
 // AssignCursors sets the Cursor of events, which are of the realm or archive
 // with the given name, to their cursor in the merged order.
 func (v *View) AssignCursors(name string, events []api.Event) error {
+	local, err := v.loadFounding()
+	if err != nil {
+		return err
+	}
 	order := v.newOrder()
 	for index := range events {
 		id, ordinal, isMerged := v.findOrdinal(name, events[index].Position)
@@ -20,7 +24,7 @@ func (v *View) AssignCursors(name string, events []api.Event) error {
 		if err != nil {
 			return err
 		}
-		events[index].Cursor = span.CursorOf(ordinal)
+		events[index].Cursor = local.merged.encodeIndex(span.CursorOf(ordinal))
 	}
 	return nil
 }

@@ -16,20 +16,59 @@ func (v *View) Generation(name string) api.Generation {
 // CheckStreamGeneration returns an error unless request can continue in the current generation.
 func (v *View) CheckStreamGeneration(request *api.ReadStreamRequest) error {
 	realm, _ := api.SplitStream(request.Stream)
+	if request.Generation == nil && request.From > 0 && !request.Backward && !isCurrentFounding(request.FoundingID) {
+		return v.checkArchives(realm, func(archive *History) (api.Position, error) { return v.findPreviousPosition(archive.Name, request) })
+	}
 	return v.checkGeneration(realm, request.Generation, request.Stale, func(sharedEnd api.Position) (bool, error) {
 		if request.Backward || request.From == 0 {
 			return !request.Backward, nil
 		}
-		previous, err := v.ReadStream(api.ReadStreamRequest{Stream: request.Stream, From: request.From - 1, Limit: 1, Wait: true})
-		return len(previous.Events) > 0 && previous.Events[0].Position <= sharedEnd, err
+		position, err := v.findPreviousPosition(realm, request)
+		return position > 0 && position <= sharedEnd, err
 	})
 }
 
-// CheckEventsGeneration is CheckStreamGeneration for a replay.
-func (v *View) CheckEventsGeneration(request *api.ReadEventsRequest) error {
+// findPreviousPosition returns the position of the version before request.From in the history with the given name, or 0.
+func (v *View) findPreviousPosition(name string, request *api.ReadStreamRequest) (api.Position, error) {
+	found, err := v.openWholeHistory(&v.state.histories[v.state.findHistory(name)])
+	if err != nil || found.committed == 0 {
+		return 0, err
+	}
+	_, stream := api.SplitStream(request.Stream)
+	page, err := found.log.ReadStream(api.ReadStreamRequest{Stream: found.realm + "/" + stream, From: request.From - 1, Limit: 1}, found.committed)
+	if len(page.Events) == 0 {
+		return 0, err
+	}
+	return page.Events[0].Position, err
+}
+
+// checkEventsGeneration is CheckStreamGeneration for a replay whose After is a position.
+func (v *View) checkEventsGeneration(request *api.ReadEventsRequest) error {
+	if request.Generation == nil && !isCurrentFounding(request.FoundingID) {
+		return v.checkArchives(request.Realm, func(*History) (api.Position, error) { return api.Position(request.After), nil })
+	}
 	return v.checkGeneration(request.Realm, request.Generation, request.Stale, func(sharedEnd api.Position) (bool, error) {
 		return !request.Backward && request.After <= api.Cursor(sharedEnd), nil
 	})
+}
+
+// checkArchives refuses a read without a generation if an earlier generation of name has a
+// replaced event at findPrevious, which is the position that the read would follow there.
+func (v *View) checkArchives(name string, findPrevious func(archive *History) (api.Position, error)) error {
+	current := v.Generation(name)
+	for earlier := range current {
+		archive, sharedEnd := v.findForkPoint(name, earlier)
+		position, err := findPrevious(archive)
+		if err != nil {
+			return err
+		}
+		if sharedEnd < position && position <= archive.Watermark.Position {
+			return api.Errorf(api.CodeFailedPrecondition, "the read has no generation and may continue a history of realm %q that `realmlog fork resolve` has archived as %q; "+
+				"discard the events read after position %d and read again from there; if the start was read after the resolution, pass generation %d",
+				name, archive.Name, sharedEnd, current)
+		}
+	}
+	return nil
 }
 
 // checkGeneration calls isInSharedPrefix only if required is an earlier generation of name.
@@ -52,19 +91,19 @@ func (v *View) checkGeneration(name string, required *api.Generation, isStale bo
 	}
 	return api.Errorf(api.CodeFailedPrecondition, "the read continues generation %d of realm %q, which `realmlog fork resolve` has replaced with another history; "+
 		"discard the events read after position %d and read again from there with generation %d, or read the old history as realm %q",
-		*required, name, sharedEnd, current, archive)
+		*required, name, sharedEnd, current, archive.Name)
 }
 
 // findForkPoint returns the archive of an earlier generation of name, and the
 // position up to which the two are known to have the same events.
-func (v *View) findForkPoint(name string, earlier api.Generation) (archive string, sharedEnd api.Position) {
+func (v *View) findForkPoint(name string, earlier api.Generation) (archive *History, sharedEnd api.Position) {
 	named := &v.state.histories[v.state.findHistory(name)]
 	sharedEnd = named.Base.Position
 	for index := range v.state.histories {
 		switch history := &v.state.histories[index]; {
 		case history.Realm != named.Realm:
 		case history.Number == uint64(earlier):
-			archive = history.Name
+			archive = history
 		case history.Number > uint64(earlier) && history.Number < named.Number:
 			sharedEnd = min(sharedEnd, history.Base.Position)
 		}

@@ -5,11 +5,15 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
 // Staging writes a backup into the logs of a Machine whose realm is not
 // founded. Nothing is readable until consensus installs the resulting manifest.
 type Staging struct {
+	// IsFullBackup says that the backup has the realm's merged order, and not only its own log. Set it before Finish.
+	IsFullBackup bool
+
 	machine  *Machine
 	manifest Manifest
 	logs     []Log
@@ -105,7 +109,11 @@ func (s *Staging) startIncarnation(id string) error {
 	if err != nil {
 		return err
 	}
-	return appendRestoredEvent(s.machine.own, s.machine.realm, start)
+	var mergedCount api.Cursor
+	if s.IsFullBackup {
+		mergedCount = mergelog.NewReader(s.machine.merge).NewOrder(s.manifest.state.mergeTip, uint64(s.manifest.OwnMark.Position)).End()
+	}
+	return appendRestoredEvent(s.machine.own, s.machine.realm, start, mergedCount)
 }
 
 func (s *Staging) describeResult(id string) (Manifest, api.Incarnation, error) {

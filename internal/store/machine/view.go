@@ -33,8 +33,14 @@ type View struct {
 // Position returns the end of the own log.
 func (v *View) Position() api.Position { return v.state.ownEnd }
 
-// Cursor returns the end of the merged order.
-func (v *View) Cursor() api.Cursor { return v.newOrder().End() }
+// Cursor returns the end of the merged order, or 0 while damage to the logs hides it.
+func (v *View) Cursor() api.Cursor {
+	local, err := v.loadFounding()
+	if err != nil {
+		return 0
+	}
+	return local.merged.encodeIndex(v.newOrder().End())
+}
 
 func (v *View) newOrder() *mergelog.Order {
 	return v.mergeReader.NewOrder(v.state.mergeTip, uint64(v.state.ownEnd))

@@ -93,9 +93,10 @@ func (k kurrentStore) convertEvent(record *kurrentdb.RecordedEvent) api.Event {
 	if !isRemote {
 		stream = k.realm + "/" + stream
 	}
+	// A position is the cursor plus a multiple of 2^32.
 	return api.Event{
 		NewEvent: api.NewEvent{ID: record.EventID.String(), Type: record.EventType, Data: record.Data, Metadata: record.UserMetadata},
-		Stream:   stream, Version: api.Version(record.EventNumber), Cursor: api.Cursor(record.Position.Commit), Time: record.CreatedDate,
+		Stream:   stream, Version: api.Version(record.EventNumber), Cursor: api.Cursor(uint32(record.Position.Commit)), Time: record.CreatedDate,
 	}
 }
 

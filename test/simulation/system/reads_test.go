@@ -101,7 +101,12 @@ func (c readCheck) replayOrigin(origin *realm) error {
 	h := origin.history
 	filter := simulation.DrawItem(c.Scheduler, api.Filter{}, api.Filter{Types: []string{"Alarm"}}, api.Filter{StreamPrefix: origin.name + "/sensor-1"})
 	after := c.drawCursor(api.Cursor(c.realm.findVisibleEnd(origin)))
-	page, err := c.view.ReadEvents(api.ReadEventsRequest{Realm: origin.name, After: after, Limit: 30, Filter: filter, Stale: c.isStale})
+	request := api.ReadEventsRequest{Realm: origin.name, After: after, Limit: 30, Filter: filter, Stale: c.isStale}
+	if !c.isStale && origin == c.realm && api.Position(after) > c.minEnds[origin] {
+		// No reader had this cursor at the time of the call, so it is a future position.
+		request.FoundingID = new(api.CurrentFounding)
+	}
+	page, err := c.view.ReadEvents(request)
 	if err != nil {
 		return err
 	}

@@ -171,8 +171,16 @@ func Replay(t require.TestingT, readPage func(api.ReadEventsRequest) (api.EventP
 			return events
 		}
 		require.NotEqual(t, request.After, page.Cursor, "a page before the end must advance the cursor")
-		request.After = page.Cursor
+		request.After, request.Generation = page.Cursor, new(page.Generation)
 	}
+}
+
+// UsePositionCursors sets each Cursor to the Position, as a realm that was never restored does in its mirrors.
+func UsePositionCursors(events []api.Event) []api.Event {
+	for index := range events {
+		events[index].Cursor = api.Cursor(events[index].Position)
+	}
+	return events
 }
 
 // CopyLog extends sink up to position last from source, or returns a *transfer.ForkError.

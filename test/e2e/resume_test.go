@@ -1,0 +1,217 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// appendBatch appends events with one commit time to forkedStream. Their IDs and data count from first.
+func (f restoreFleet) appendBatch(first, count int) api.AppendResult {
+	request := api.StreamAppend{Stream: forkedStream, ExpectedVersion: api.AnyVersion}
+	for index := range count {
+		id := strconv.Itoa(first + index)
+		request.Events = append(request.Events, api.NewEvent{ID: id, Type: "Ordered", Data: []byte(id)})
+	}
+	results, err := f.NewClient("site-01").Append(f.t.Context(), request)
+	require.NoError(f.t, err)
+	return results[0]
+}
+
+func (f restoreFleet) createBackup(realm string) (path string) {
+	path = filepath.Join(f.t.TempDir(), "realm.backup")
+	f.requireSuccess(realm, "backup", path)
+	return path
+}
+
+func (f restoreFleet) restoreBackup(realm, path string) {
+	f.replaceAllDisks(realm)
+	f.requireSuccess(realm, "restore", path, "--yes")
+}
+
+// refusal is the expectedID of a reader that must get failed_precondition.
+const refusal = ""
+
+// assertNextEvent checks the readers whose names match pattern.
+func assertNextEvent(t *testing.T, readers map[string]savedReader, pattern, expectedID string) {
+	t.Helper()
+	matcher, matchCount := regexp.MustCompile(pattern), 0
+	for name, reader := range readers {
+		if !matcher.MatchString(name) {
+			continue
+		}
+		matchCount++
+		if eventID, _, err := reader.readNext(t.Context()); expectedID == refusal {
+			assert.Regexp(t, "(?i)failed_?precondition.* again", fmt.Sprint(err), "%s: event %q follows token %s", name, eventID, reader.token)
+		} else if assert.NoError(t, err, name) {
+			assert.Equal(t, expectedID, eventID, name)
+		}
+	}
+	require.NotZero(t, matchCount)
+}
+
+func TestTokensResumeAfterARestoreOnlyWithinTheBackup(t *testing.T) {
+	const allButRevisions = "merged|realm|SSE"
+	local := startRestoreFleet(t, 3)
+	local.WaitForMirror("site-01", "hq")
+	local.appendBatch(0, 3)
+	firstBackup := local.createBackup("site-01")
+	local.appendBatch(100, 3)
+	shared, lost := local.saveReaders("site-01", 2), local.saveReaders("site-01", 4)
+
+	local.restoreBackup("site-01", firstBackup)
+	local.appendBatch(200, 20)
+	assertNextEvent(t, shared, "", "2")
+	assertNextEvent(t, lost, allButRevisions, refusal)
+	restored, secondBackup := local.saveReaders("site-01", 5), local.createBackup("site-01")
+	local.requirePrefix("site-01", "", local.replay("site-01-1", ""))
+
+	local.restoreBackup("site-01", firstBackup)
+	local.appendBatch(300, 1)
+	assertNextEvent(t, restored, "", refusal)
+	local.appendBatch(301, 20)
+	assertNextEvent(t, restored, allButRevisions, refusal)
+
+	local.restoreBackup("site-01", secondBackup)
+	local.appendBatch(400, 20)
+	assertNextEvent(t, shared, "", "2")
+	assertNextEvent(t, restored, "", "202")
+	assertNextEvent(t, lost, allButRevisions, refusal)
+}
+
+func TestMergedTokensAndConsumersAreRefusedAfterARestoreFromTheMirror(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.WaitForMirror("site-01", "hq")
+	local.appendBatch(0, 50)
+	mergedConsumer := []string{"replay", "--json", "--limit=2", "--stream-prefix", forkedStream, "--consumer=merged"}
+	realmConsumer := []string{"replay", "--json", "--limit=2", "--stream-prefix", forkedStream, "--consumer=realm", "--realm=site-01"}
+	local.requireSuccess("site-01", mergedConsumer...)
+	local.requireSuccess("site-01", realmConsumer...)
+	local.WaitForMirror("hq", "site-01")
+	atSite, atHeadquarters := local.saveReaders("site-01", 2), local.saveReaders("hq", 2)
+
+	local.replaceAllDisks("site-01")
+	local.waitUntilSiteIsDisconnected()
+	local.requireSuccess("site-01", "restore", local.formatMirrorFlag(), "--yes")
+	last := local.appendBatch(200, 20)
+	assertNextEvent(t, atSite, "merged", refusal)
+	assertNextEvent(t, atSite, "realm|stream", "2")
+	assertNextEvent(t, atHeadquarters, "", "2")
+	require.Contains(t, local.requireSuccess("site-01", realmConsumer...), `"id":"2"`)
+	local.requireFailure("another history", "site-01", mergedConsumer...)
+
+	local.WaitForMirror("hq", "site-01")
+	previous := local.replay("site-01-1", "site-01")[last.Position-2]
+	for _, after := range []any{previous.Position, previous.Cursor} {
+		require.Contains(t, local.requireSuccess("hq", "replay", "--json", "--limit=1", "--realm=site-01", fmt.Sprint("--after=", after)), `"id":"219"`)
+	}
+}
+
+func TestTokensOfAMirrorAreCheckedAfterBothRealmsAreRestored(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.appendBatch(0, 3)
+	local.WaitForMirror("hq", "site-01")
+	headquartersBackup, siteBackup := local.createBackup("hq"), local.createBackup("site-01")
+	local.appendBatch(100, 3)
+	local.WaitForMirror("hq", "site-01")
+	shared, lost := local.saveReaders("hq", 2), local.saveReaders("hq", 4)
+
+	local.restoreBackup("hq", headquartersBackup)
+	local.WaitForMirror("hq", "site-01")
+	assertNextEvent(t, lost, "realm|stream", "101")
+
+	local.replaceAllDisks("hq")
+	local.restoreBackup("site-01", siteBackup)
+	local.restoreBackup("hq", headquartersBackup)
+	local.appendBatch(200, 20)
+	local.WaitForMirror("hq", "site-01")
+	assertNextEvent(t, shared, "", "2")
+	assertNextEvent(t, lost, "merged|realm|SSE", refusal)
+	assertNextEvent(t, local.saveReaders("hq", 4), "", "201")
+}
+
+func TestTokensAreRefusedAfterAnotherInit(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.Cut("site-01")
+	local.appendEvents("site-01", 100)
+	local.appendBatch(0, 3)
+	lost := local.saveReaders("site-01", 2)
+	var page struct {
+		FoundingID string `json:"founding_id"`
+	}
+	require.NoError(t, json.Unmarshal(local.callHTTP(http.StatusOK, http.MethodGet, "site-01-1", "/v1/events", "", nil), &page))
+
+	local.replaceAllDisks("site-01")
+	local.requireSuccess("site-01", "init")
+	local.appendBatch(200, 1)
+	assertNextEvent(t, lost, "", refusal)
+	local.appendBatch(201, 1000)
+	assertNextEvent(t, lost, "SSE|KurrentDB merged", refusal)
+	for _, path := range []string{"/v1/events?after=5", "/v1/streams/" + forkedStream + "?from=2"} {
+		local.callHTTP(http.StatusConflict, http.MethodGet, "site-01-1", path+"&founding_id="+page.FoundingID, "", nil)
+	}
+}
+
+func TestTokensResumeAfterAResolvedForkOnlyInTheSharedPrefix(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.appendBatch(0, 3)
+	path := local.createBackup("site-01")
+	local.appendBatch(100, 2)
+	local.WaitForMirror("hq", "site-01")
+	shared, lost := local.saveReaders("hq", 2), local.saveReaders("hq", 4)
+
+	local.restoreBackup("site-01", path)
+	position := fmt.Sprint(local.appendBatch(200, 6).Position)
+	local.appendBatch(206, 1)
+	local.WaitForStatus("hq-1", reportsFork)
+	local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
+	local.WaitForMirror("hq", "site-01")
+	assertNextEvent(t, shared, "", "2")
+	assertNextEvent(t, lost, "merged", "101")
+	assertNextEvent(t, lost, "realm|stream", refusal)
+	// The old history ends before these tokens, so they need no generation.
+	for name, token := range map[string]string{"KurrentDB stream": "8", "gRPC realm": position, "CLI realm": position} {
+		assertNextEvent(t, map[string]savedReader{name: {lost[name].resume, token}}, "", "206")
+	}
+}
+
+func TestPositionAfterARestoreNeedsTheCurrentFoundingAndAVersionDoesNot(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.appendBatch(0, 3)
+	local.restoreBackup("site-01", local.createBackup("site-01"))
+	position := fmt.Sprint(local.appendBatch(200, 3).Position - 1)
+	readPage := func(expectedStatus int, path string) string {
+		return string(local.callHTTP(expectedStatus, http.MethodGet, "site-01-1", path, "", nil))
+	}
+	require.Contains(t, readPage(http.StatusConflict, "/v1/events?realm=site-01&after="+position), "founding_id")
+	require.Contains(t, readPage(http.StatusOK, "/v1/events?realm=site-01&limit=1&founding_id=current&after="+position), `"id":"202"`)
+	require.Contains(t, local.requireSuccess("site-01", "replay", "--json", "--limit=1", "--realm=site-01", "--founding-id=current", "--after", position), `"id":"202"`)
+	require.Contains(t, readPage(http.StatusOK, "/v1/streams/"+forkedStream+"?limit=1&from=5"), `"id":"202"`)
+	require.Contains(t, readPage(http.StatusOK, "/v1/streams/"+forkedStream+"?from=6"), `"events":[]`)
+	readPage(http.StatusConflict, "/v1/streams/"+forkedStream+"?from=7")
+}
+
+func TestConditionOnTheRealmStreamRefusesAnAppendAfterARestore(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	path := local.createBackup("site-01")
+	appendAfterFirstEvent := func() error {
+		request := newNumberedAppend(forkedStream, 1)
+		request.ExpectedVersion = 0
+		_, err := local.NewClient("site-01").Append(t.Context(), request, api.StreamAppend{Stream: "site-01/$realm", ExpectedVersion: 0})
+		return err
+	}
+	local.appendBatch(100, 1)
+	require.NoError(t, appendAfterFirstEvent())
+	local.restoreBackup("site-01", path)
+	local.appendBatch(200, 1)
+	require.Equal(t, api.CodeWrongExpectedVersion, api.CodeOf(appendAfterFirstEvent()))
+}
