@@ -46,7 +46,7 @@ mirror: its cursor had moved by one mirrored event, to a neighbor in the same ap
 | A rising random offset per incarnation | Chosen. Ranges collide only if they overlap, cursors stay integers and keep rising, and restored events keep theirs. It is derived from `REALM/$realm` and applied in `View`, so every API and named consumers get it. |
 | The same offset for `init` | Rejected: `after=POSITION` must work in a new realm, which cannot know that it had a predecessor. A linearizable read past the end is refused instead, which stops a polling loop before the new log has grown. |
 | Refuse every bare version written after a restore | Rejected. The lost versions are unknown, so `from` and KurrentDB subscriptions would fail forever. After a resolved fork the archive bounds them, so there they are refused. |
-| The founding ID in the `id` of server-sent events | Rejected. It refuses readers that lost nothing. A checksum of the event's ID, time and position costs one more read per reconnect, continues in any shared prefix, and replaces the generation there. |
+| The founding ID in the `id` of server-sent events | Rejected. It refuses readers that lost nothing. A checksum of the event's ID, time and position costs one more read per reconnect and about 25 ns per event (35 to 42 ns per id against 11 to 14, on a loaded machine), continues in any shared prefix, and replaces the generation there. |
 | The realm's ID in KurrentDB's prepare position | Rejected. An application that saves only the commit position would be unprotected. Both positions get one base per realm, below 2^52 so that a JSON number holds them. |
 
 A backup of one log looked like the full backup of a realm without mirrors, yet only the second preserves merged cursors.

@@ -64,6 +64,8 @@ func TestTokensResumeAfterARestoreOnlyWithinTheBackup(t *testing.T) {
 	local := startRestoreFleet(t, 3)
 	local.WaitForMirror("site-01", "hq")
 	local.appendBatch(0, 3)
+	consumer := []string{"replay", "--json", "--limit=2", "--stream-prefix", forkedStream, "--consumer=merged"}
+	local.requireSuccess("site-01", consumer...)
 	firstBackup := local.createBackup("site-01")
 	local.appendBatch(100, 3)
 	shared, lost := local.saveReaders("site-01", 2), local.saveReaders("site-01", 4)
@@ -72,6 +74,8 @@ func TestTokensResumeAfterARestoreOnlyWithinTheBackup(t *testing.T) {
 	local.appendBatch(200, 20)
 	assertNextEvent(t, shared, "", "2")
 	assertNextEvent(t, lost, allButRevisions, refusal)
+	require.Regexp(t, `(?s)"id":"2".*"id":"200"`, local.requireSuccess("site-01", consumer...))
+	require.Regexp(t, `(?s)"id":"201".*"id":"202"`, local.requireSuccess("site-01", consumer...))
 	restored, secondBackup := local.saveReaders("site-01", 5), local.createBackup("site-01")
 	local.requirePrefix("site-01", "", local.replay("site-01-1", ""))
 
