@@ -39,7 +39,7 @@ func buildSectionPath(directory, realm string, section Section) string {
 // Writer writes a history. Write is safe for concurrent use.
 type Writer struct {
 	Directory string
-	// files has a *sectionFile for each path.
+	// files has a *sectionFile for each realm and section.
 	files sync.Map
 }
 
@@ -61,14 +61,13 @@ func NewWriter(directory string) (*Writer, error) {
 // Write adds one line to a section. Close returns any error.
 func (w *Writer) Write(realm string, section Section, record any) {
 	line, err := json.Marshal(record)
-	path := buildSectionPath(w.Directory, realm, section)
-	entry, _ := w.files.LoadOrStore(path, new(sectionFile))
+	entry, _ := w.files.LoadOrStore([2]string{realm, string(section)}, new(sectionFile))
 	output := entry.(*sectionFile)
 	output.mutex.Lock()
 	defer output.mutex.Unlock()
 	if output.compressor == nil {
-		output.file, output.err = os.Create(path)
-		output.compressor = gzip.NewWriter(output.file)
+		output.file, output.err = os.Create(buildSectionPath(w.Directory, realm, section))
+		output.compressor, _ = gzip.NewWriterLevel(output.file, gzip.BestSpeed) // The level is valid.
 	}
 	if output.err = cmp.Or(output.err, err); output.err == nil {
 		_, output.err = output.compressor.Write(append(line, '\n'))

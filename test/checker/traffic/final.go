@@ -127,21 +127,18 @@ func (r *realm) checkReplication(ctx context.Context, ends map[string]api.Positi
 
 // recordFinalState reads each reference after everything that is compared with it, because logs may still grow.
 func (s *Session) recordFinalState(ctx context.Context) error {
-	err := s.visitRealms(ctx, func(ctx context.Context, local *realm) error {
-		if err := s.recordFinalReplays(ctx, local); err != nil {
-			return err
-		}
-		return s.recordMergedOrder(ctx, local)
-	})
-	if err != nil {
+	if err := s.visitRealms(ctx, s.recordFinalReplays); err != nil {
 		return err
 	}
 	s.reportProgress("every node has replayed its realm's merged order")
 	return s.visitRealms(ctx, s.recordLog)
 }
 
+// recordFinalReplays reads the reference order beside the nodes' replays, and then what has been added to it meanwhile.
 func (s *Session) recordFinalReplays(ctx context.Context, local *realm) error {
 	var replays errgroup.Group
+	orderRequest := &api.ReadEventsRequest{Limit: api.MaxPageEvents}
+	replays.Go(func() error { return s.recordMergedOrder(ctx, local, orderRequest) })
 	for index, nodeName := range local.Nodes {
 		replays.Go(func() error {
 			// Pages are sent ahead, so each is only as recent as the start of the replay.
@@ -156,14 +153,19 @@ func (s *Session) recordFinalReplays(ctx context.Context, local *realm) error {
 			return nil
 		})
 	}
-	return replays.Wait()
+	if err := replays.Wait(); err != nil {
+		return err
+	}
+	return s.recordMergedOrder(ctx, local, orderRequest)
 }
 
-func (s *Session) recordMergedOrder(ctx context.Context, local *realm) error {
-	for page, err := range api.ReplayPages(ctx, local.client, api.ReadEventsRequest{Limit: api.MaxPageEvents}) {
+// recordMergedOrder advances request to the current end of the order.
+func (s *Session) recordMergedOrder(ctx context.Context, local *realm, request *api.ReadEventsRequest) error {
+	for page, err := range api.ReplayPages(ctx, local.client, *request) {
 		if err != nil {
 			return err
 		}
+		request.Advance(page)
 		for _, span := range checker.AppendSpans(nil, page.Events...) {
 			s.history.Write(local.Name, checker.SectionOrder, span)
 		}

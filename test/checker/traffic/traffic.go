@@ -25,7 +25,7 @@ const (
 	// maxConcurrentCalls bounds the calls in progress of one loop.
 	maxConcurrentCalls = 1024
 	// maxConcurrentRealms bounds the realms that are prepared or read at once.
-	maxConcurrentRealms = 16
+	maxConcurrentRealms = 24
 )
 
 // Config describes a run.
