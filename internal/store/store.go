@@ -15,6 +15,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus"
+	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/storage"
@@ -118,6 +119,7 @@ func (s *Store) openComponents() (err error) {
 		ReadStatus: func() consensus.Status { return s.consensus.Status() },
 	}
 	config := s.config.Consensus
+	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, int64(s.config.Resources.CacheShare*core.DefaultCheckpointBytes))
 	config.FS, config.Directory = s.config.FS, filepath.Join(s.config.Directory, "raft")
 	config.Realm, config.Node, config.Members = s.config.Realm, s.config.Node, s.config.Members
 	config.Network, config.Now, config.Machine = s.config.Network, s.config.Now, retryingMachine{Machine: s.machine, store: s}

@@ -9,6 +9,9 @@ import (
 	"github.com/kolvana/realmlog/api"
 )
 
+// DefaultCheckpointBytes is the default of Config.CheckpointBytes, which also bounds the entries in memory.
+const DefaultCheckpointBytes = 64 << 20
+
 // Config configures a Core. A zero duration or threshold selects its default.
 type Config struct {
 	Node string
@@ -33,7 +36,7 @@ func (c Config) withDefaults() Config {
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 125*time.Millisecond)
 	c.ElectionTimeout = max(cmp.Or(c.ElectionTimeout, 800*time.Millisecond), 3*c.HeartbeatInterval)
 	c.GracePeriod = cmp.Or(c.GracePeriod, 5*time.Second)
-	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 64<<20)
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, DefaultCheckpointBytes)
 	c.CheckpointEntries = cmp.Or(c.CheckpointEntries, 20_000)
 	return c
 }
