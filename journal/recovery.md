@@ -71,3 +71,10 @@ four voters and could not elect. A removal now ends once the probes of a majorit
 membership, which takes up to about a second. 1,920 further runs passed. Two windows remained: a probe reports what is in memory,
 which a power loss takes, and a node that removes itself gets no probes. The requester now reads each voter's durable
 membership from the answers to its own probes. `TestAnyRemainingMajorityElectsAfterAnAcknowledgedRemoval` covers both.
+
+That fixed one of the ways in which an operator learns of a change. A promotion was still answered at its commit, the retry
+of a removal got `not_found` at once, and `member list`, which the manual polls, showed the membership in memory. No
+change was lost, because its entry is on a majority. But after a power loss, three of five new voters could wait for
+three of the four old ones. Five of the nine cases of `TestReportedMembershipChangeSurvivesPowerLossWithAnyMajority` failed;
+adding a learner changes no majority. All three now report the same durable membership, and a node probes five times as
+often until it knows that. Shipping still counts by the newest membership.

@@ -19,7 +19,7 @@ func (s *Store) Status() api.Status {
 	view := s.machine.View()
 	status := api.Status{
 		Realm: s.config.Realm, Node: s.config.Node, State: current.State, Leader: current.Leader, Term: current.Term,
-		Position: view.Position(), Cursor: view.Cursor(), Detail: current.Detail, Members: slices.Clone(current.Members),
+		Position: view.Position(), Cursor: view.Cursor(), Detail: current.Detail, Members: slices.Clone(current.DurableMembers),
 	}
 	if current.Confirmed && !current.Damaged {
 		// Under load a mirror is always a moment behind, so the node is compared

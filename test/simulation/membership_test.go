@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,10 +13,14 @@ import (
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
+func newChange(operation wire.Operation, member *simulation.Node) func(*core.Core) *core.Future {
+	return func(c *core.Core) *core.Future {
+		return c.ChangeMembership(operation, api.Member{Name: member.Name, PeerAddress: member.Name + ":1"})
+	}
+}
+
 func (r *realmTest) changeMembership(operation wire.Operation, member *simulation.Node) api.Code {
-	return api.CodeOf(r.awaitFuture(r.realm.FindLeader(), func(c *core.Core) *core.Future {
-		return c.ChangeMembership(operation, api.Member{Name: member.Name})
-	}))
+	return api.CodeOf(r.awaitFuture(r.realm.FindLeader(), newChange(operation, member)))
 }
 
 func TestRemovalThatLeavesNoHealthyMajorityIsRefused(t *testing.T) {
@@ -88,5 +93,60 @@ func TestAnyRemainingMajorityElectsAfterAnAcknowledgedRemoval(t *testing.T) {
 			}
 			r.waitUntilServing(survivors...)
 		})
+	}
+}
+
+// startSlowChange starts a change that the leader knows to be committed long before any other disk records that.
+func (r *realmTest) startSlowChange(leader *simulation.Node, change func(*core.Core) *core.Future) *core.Future {
+	for _, node := range simulation.ExcludeNodes(r.realm.Nodes, leader) {
+		node.SyncLatency = 3 * time.Second
+	}
+	before, outcome := leader.Status().Members, startFuture(leader, change)
+	r.waitUntil(recoveryTimeout, "the leader commits the change", func() bool { return !slices.Equal(leader.Status().Members, before) })
+	return outcome
+}
+
+func TestReportedMembershipChangeSurvivesPowerLossWithAnyMajority(t *testing.T) {
+	for _, operation := range []wire.Operation{wire.OperationAdd, wire.OperationPromote, wire.OperationRemove} {
+		for _, report := range []string{"answer", "answer to a retry", "status"} {
+			t.Run(string(operation)+"/"+report, func(t *testing.T) {
+				r := newRealmTest(t, *simulation.FirstSeed)
+				nodes := r.foundRealm(4)
+				leader, member, survivors := nodes[0], nodes[3], nodes[1:3]
+				if operation != wire.OperationRemove {
+					member, survivors = r.realm.AddNodes(1)[0], nodes[1:]
+					member.Start()
+				}
+				if operation == wire.OperationPromote {
+					require.Empty(t, r.changeMembership(wire.OperationAdd, member))
+					r.waitUntilServing(member)
+					r.RunFor(2 * time.Second)
+					survivors = []*simulation.Node{nodes[1], nodes[2], member}
+				}
+
+				change := newChange(operation, member)
+				outcome := r.startSlowChange(leader, change)
+				expected := leader.Status().Members
+				if report == "answer to a retry" {
+					outcome = startFuture(leader, change)
+				}
+				r.waitUntil(recoveryTimeout, "the change is reported", func() bool {
+					if report == "status" {
+						return slices.Equal(leader.Status().DurableMembers, expected)
+					}
+					return simulation.IsResolved(outcome)
+				})
+
+				simulation.CutPower(r.realm.Nodes...)
+				for _, node := range survivors {
+					node.Repair()
+				}
+				r.waitUntilServing(survivors...)
+				for _, node := range survivors {
+					require.Equal(t, expected, node.Status().DurableMembers)
+				}
+				require.NoError(t, outcome.Err())
+			})
+		}
 	}
 }

@@ -26,7 +26,10 @@ type Core struct {
 
 	// state is written to the WAL; its slices, maps and pointers are replaced, never modified.
 	state wire.State
-	log   memoryLog
+	// durableMembership is the last one that a majority of its voters is known to have on disk. It starts as
+	// the first one of this boot, which is on such a majority by the time that the node is confirmed.
+	durableMembership wire.Membership
+	log               memoryLog
 	// raft is nil until this boot is registered.
 	raft *raft.RawNode
 	role raft.StateType
@@ -87,7 +90,7 @@ type Output struct {
 // of stored. The parameter machineLost means that the state machine could not
 // be restored to stored.Checkpoint and is in its initial state.
 func New(config Config, stored *wire.Record, machineLost bool) *Core {
-	c := &Core{config: config.withDefaults(), id: wire.NodeID(config.Node), state: *stored.State}
+	c := &Core{config: config.withDefaults(), id: wire.NodeID(config.Node), state: *stored.State, durableMembership: stored.State.Membership}
 	if stored.Checkpoint != nil {
 		c.log.reset(*stored.Checkpoint)
 	}

@@ -50,16 +50,17 @@ func (c *Core) scanCommitted() {
 // learnMembership records a committed membership, from the log or from a peer.
 func (c *Core) learnMembership(membership wire.Membership) {
 	if membership.Index > c.state.Membership.Index {
-		c.state.Membership = membership
+		c.state.Membership, c.nextProbe = membership, c.now
 		c.persistState()
 	}
 	c.updatePeers()
 	c.finishMembershipChanges()
 }
 
-// finishMembershipChanges ends a removal only once a majority of the remaining
-// voters has durably recorded its commit. The operator stops the removed node next,
-// and voters that do not know would still count it toward their majority.
+// finishMembershipChanges reports the current membership, in answers and in
+// Status.DurableMembers, once a majority of its voters has durably recorded its
+// commit. The operator relies on it next, and after a power loss voters that do
+// not know would wait for a majority of the previous membership.
 func (c *Core) finishMembershipChanges() {
 	current := c.state.Membership
 	knowsCurrent := func(name string) bool {
@@ -68,10 +69,15 @@ func (c *Core) finishMembershipChanges() {
 		}
 		return name == c.config.Node && c.writer.durableState.Membership.Index >= current.Index
 	}
-	c.finishRequests(func(pending *request) (bool, *api.Error) {
-		mustWait := pending.Operation == wire.OperationRemove && !current.HasMajority(knowsCurrent)
-		return isChangeDone(current, pending.Request) && !mustWait, nil
-	})
+	if c.isMembershipDurable() || !current.HasMajority(knowsCurrent) {
+		return
+	}
+	c.durableMembership, c.status.members = current, nil
+	c.finishRequests(func(pending *request) (bool, *api.Error) { return isChangeDone(current, pending.Request), nil })
+}
+
+func (c *Core) isMembershipDurable() bool {
+	return c.durableMembership.Index == c.state.Membership.Index
 }
 
 // commitLearnedMembership lets a node without a leader act on a change that its
@@ -94,12 +100,16 @@ func (c *Core) commitLearnedMembership() {
 func (c *Core) ChangeMembership(operation wire.Operation, member api.Member) *Future {
 	change := wire.Request{Operation: operation, Member: member}
 	_, found := c.state.Membership.Find(member.Name)
+	if !found && operation == wire.OperationRemove {
+		// The retry of a committed removal waits like the first attempt.
+		_, found = c.durableMembership.Find(member.Name)
+	}
 	switch refusal := c.checkAvailable(); {
 	case refusal != nil:
 		return newFuture().resolve(refusal)
 	case !found && operation != wire.OperationAdd:
 		return newFuture().resolve(newUnknownMemberError(member.Name))
-	case isChangeDone(c.state.Membership, change):
+	case isChangeDone(c.state.Membership, change) && c.isMembershipDurable():
 		return newFuture().resolve(nil)
 	}
 	return c.startRequest(change)

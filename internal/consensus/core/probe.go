@@ -19,7 +19,7 @@ func (c *Core) probePeers() {
 
 func (c *Core) probeMembers() {
 	c.nextProbe = c.now + probeInterval
-	if c.recovery.isMember && c.raft == nil || c.founding.isActive() {
+	if c.recovery.isMember && c.raft == nil || c.founding.isActive() || !c.isMembershipDurable() {
 		c.nextProbe = c.now + probeInterval/5
 	}
 	for _, known := range c.peers {

@@ -193,6 +193,7 @@ func (c *Core) enterRealm(realmID uuid.UUID, membership wire.Membership) {
 	c.state.RealmID, c.state.Prepared = realmID, nil
 	c.recovery.lastMinority, c.lastServing = c.now, c.now
 	c.learnMembership(membership)
+	c.durableMembership = c.state.Membership
 	c.forgetAnswers()
 	c.probeMembers()
 }

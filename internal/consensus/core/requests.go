@@ -38,6 +38,9 @@ func (c *Core) selectServer(pending *request) string {
 }
 
 func (c *Core) sendRequest(pending *request) {
+	if isChangeDone(c.state.Membership, pending.Request) {
+		return // finishMembershipChanges ends it.
+	}
 	if pending.Operation != wire.OperationFound {
 		pending.Term, pending.MembershipIndex = c.term(), c.state.Membership.Index
 	}
@@ -58,7 +61,7 @@ func (c *Core) retryRequests() {
 	})
 	// Serving a request on this node can finish any of them.
 	for _, pending := range slices.Clone(c.requests) {
-		if slices.Contains(c.requests, pending) && !isChangeDone(c.state.Membership, pending.Request) {
+		if slices.Contains(c.requests, pending) {
 			c.sendRequest(pending)
 		}
 	}

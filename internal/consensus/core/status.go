@@ -13,9 +13,9 @@ import (
 // statusCache holds the parts of Status that allocate, and detects changes.
 type statusCache struct {
 	summary statusSummary
-	// members is nil when it and epochs must be rebuilt.
-	members []api.Member
-	epochs  map[string]uint64
+	// members is nil when it, durableMembers and epochs must be rebuilt.
+	members, durableMembers []api.Member
+	epochs                  map[string]uint64
 	// generation counts the rebuilds.
 	generation    uint64
 	realmID       string
@@ -35,7 +35,7 @@ func (c *Core) Status() Status {
 	status := Status{
 		State: c.computeNodeState(), Leader: c.findLeaderName(), Term: c.term(),
 		RealmID: c.formatRealmID(), Founded: c.hasRealm(), Confirmed: c.isConfirmed(), Damaged: c.isDamaged(),
-		Detail: c.describeUnavailability(), Members: c.status.members, Epochs: c.status.epochs,
+		Detail: c.describeUnavailability(), Members: c.status.members, DurableMembers: c.status.durableMembers, Epochs: c.status.epochs,
 		CommitIndex: RaftIndex(c.log.hardState.Commit), AppliedIndex: RaftIndex(c.applier.appliedIndex),
 		SyncLatency: max(c.writer.latency.value, c.measureWriteAge()), CommitLatency: c.proposals.latency.value,
 		ElectionCount: c.status.electionCount, LogBytes: c.log.countBytes(c.log.baseIndex, c.log.lastIndex()),
@@ -64,11 +64,21 @@ func (c *Core) rebuildMembers() {
 	if s.members != nil {
 		return
 	}
-	membership := c.state.Membership
+	membership, durable := c.state.Membership, c.durableMembership
 	if !c.hasRealm() {
 		membership = c.buildConfiguredMembership()
+		durable = membership
 	}
-	s.members, s.epochs, s.generation = []api.Member{}, map[string]uint64{}, s.generation+1
+	s.members, s.durableMembers = c.resolveMembers(membership), c.resolveMembers(durable)
+	s.epochs, s.generation = map[string]uint64{}, s.generation+1
+	for _, member := range s.members {
+		s.epochs[member.Name] = c.state.Epochs.Get(wire.NodeID(member.Name))
+	}
+}
+
+// resolveMembers returns the members with their current addresses. The result is not nil.
+func (c *Core) resolveMembers(membership wire.Membership) []api.Member {
+	members := make([]api.Member, 0, len(membership.Members))
 	for _, stored := range membership.Members {
 		member := stored.Member
 		if configured := c.findConfigured(member.Name); !stored.Added || member.Name == c.config.Node {
@@ -78,9 +88,9 @@ func (c *Core) rebuildMembers() {
 		} else if known := c.findPeer(member.Name); known != nil {
 			member.PeerAddress = known.address
 		}
-		s.members, s.epochs[member.Name] = append(s.members, member), c.state.Epochs.Get(wire.NodeID(member.Name))
+		members = append(members, member)
 	}
-	s.members = slices.Clip(s.members)
+	return members
 }
 
 func (c *Core) formatRealmID() string {

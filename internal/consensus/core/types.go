@@ -33,7 +33,7 @@ type Entry struct {
 	Proposals []Proposal
 }
 
-// Status is a node's view of its realm. Members and Epochs are shared and must not be modified.
+// Status is a node's view of its realm. Its slices and Epochs are shared and must not be modified.
 type Status struct {
 	State  api.NodeState
 	Leader string
@@ -47,8 +47,11 @@ type Status struct {
 	// Damaged is true while the node is known to have lost data. It must not answer even stale reads.
 	Damaged bool
 	// Detail says why the node cannot serve clients; empty if it can.
-	Detail  string
+	Detail string
+	// Members is the newest committed membership.
 	Members []api.Member
+	// DurableMembers is for operators: it includes a change only once a majority of its voters has recorded the commit.
+	DurableMembers []api.Member
 	// BootEpoch increases with every boot of this node; 0 until it is registered.
 	BootEpoch uint64
 	// Epochs has the highest known boot epoch of each member, by name.
