@@ -13,7 +13,7 @@ Each fault in the next table has a test that failed before its fix.
 | `15,40 2 * * *` on Lord Howe Island lost its 02:40 tick | The skipped 02:15 moves to 02:45, and the search stopped there | A second search starts at the end of the gap |
 | Grandchildren survived a SIGKILL of worker and supervisor | No process was left to kill them | See below |
 | An invalid users file blocked a revocation, as did a list that revoked the node itself | The files were loaded as a unit | Each file has its own fallback; only a new CA needs its list and key pair |
-| An older revocation list undid revocations | Its number was ignored | It is refused, but only until the node restarts |
+| An older revocation list undid revocations | Its number was ignored | It is refused; [later](security.md#an-older-revocation-list-after-a-restart) also after a restart |
 | Clients sent tokens to a revoked node | They checked the host name only | Each handshake reads the list |
 | A consumer skipped events after `fork resolve` | A cursor is only a number | The event's commit time is saved with it and compared on resume |
 | A fenced site that reconnected was ignored without any log line | Its link is never chosen as a source, so no transfer fails | One warning per link |

@@ -15,6 +15,19 @@ Several APIs share one store, and more will be added. Only the cost of TLS was m
 
 A reload checks every open link and stream again. Without that, a stolen site would keep its link for as long as TCP lasts.
 
+## An older revocation list after a restart
+
+A running node refused an older list, but the file stayed in place, so the next restart undid the revocations without a
+message. The node now saves the applied list in its data directory.
+
+| Option | Outcome |
+| --- | --- |
+| Save only the number, and refuse to start | One outdated deployment and a power loss would stop a whole site |
+| Commit the list in the realm's log | Peers must authenticate before the log is available |
+| Save the signed list, and start with the newer of the two | Chosen. The signature is its checksum, and a new CA invalidates it |
+
+The list takes effect before it is saved, and a failed write is repeated, so a full disk delays no revocation.
+
 ## Where the rules are
 
 Rules per API would be written three times. They are in one decorator per interface, below all APIs, and authentication is a

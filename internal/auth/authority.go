@@ -21,6 +21,9 @@ type Config struct {
 	TLS *TLSFiles
 	// UsersFile is optional. Without it and without TLS, every client is an admin.
 	UsersFile string
+	// SavedRevocations, unless empty, is where Run keeps a copy of the revocation
+	// list in effect, so that Open does not accept an older one.
+	SavedRevocations string
 }
 
 // Authority authenticates the connections and requests of one node.
@@ -57,19 +60,26 @@ func Open(config Config) (*Authority, error) {
 
 // Run reloads the files whenever they change, until ctx is done.
 func (a *Authority) Run(ctx context.Context) error {
-	for a.RequiresCredentials() && notify.SleepUntilTick(ctx, reloadInterval) == nil {
-		contents := a.readFileContents()
-		if contents == a.fileContents {
-			continue
-		}
-		a.fileContents = contents
-		if err := a.Reload(); err != nil {
-			slog.Error("a certificate or users file was not reloaded; its previous content stays in effect", "error", err)
-		} else {
-			slog.Info("reloaded certificates and users")
-		}
+	saver := revocationSaver{path: a.config.SavedRevocations}
+	for isRunning := a.RequiresCredentials(); isRunning; isRunning = notify.SleepUntilTick(ctx, reloadInterval) == nil {
+		// A full disk must not delay a revocation, so the list takes effect first.
+		a.reloadIfChanged()
+		saver.saveIfChanged(a.current.Load().revocations)
 	}
 	return nil
+}
+
+func (a *Authority) reloadIfChanged() {
+	contents := a.readFileContents()
+	if contents == a.fileContents {
+		return
+	}
+	a.fileContents = contents
+	if err := a.Reload(); err != nil {
+		slog.Error("a certificate or users file was not reloaded; its previous content stays in effect", "error", err)
+	} else {
+		slog.Info("reloaded certificates and users")
+	}
 }
 
 // RequiresCredentials reports whether clients must authenticate.

@@ -180,6 +180,40 @@ func TestOlderRevocationListIsRefusedAndDoesNotBlockRemovingAUser(t *testing.T) 
 	require.ErrorContains(t, err, "is revoked")
 }
 
+func TestRestartUsesTheNewerOfTheFileAndTheSavedRevocationList(t *testing.T) {
+	f := newFixture(t)
+	config := f.openNode("hq", "hq-1", "").config
+	config.SavedRevocations = filepath.Join(t.TempDir(), "applied.crl")
+	authenticateAfterRestart := func(credentials Credentials) error {
+		authority, err := Open(config)
+		require.NoError(t, err)
+		stopped, stop := context.WithCancel(t.Context())
+		stop()
+		require.NoError(t, authority.Run(stopped))
+		_, _, err = authority.Authenticate(t.Context(), credentials)
+		return err
+	}
+	olderList, err := os.ReadFile(config.TLS.revocationsPath())
+	require.NoError(t, err)
+	var revoked Credentials
+	for _, name := range []string{"hq-2", "hq-3"} {
+		revoked = f.issueCredentials("hq", certs.KindNode, name, time.Hour)
+		require.NoError(t, authenticateAfterRestart(revoked))
+		f.revokeName(name)
+		require.ErrorContains(t, authenticateAfterRestart(revoked), "is revoked")
+	}
+	require.NoError(t, os.Truncate(config.SavedRevocations, 10))
+	require.ErrorContains(t, authenticateAfterRestart(revoked), "is revoked", "a damaged copy is replaced")
+	require.NoError(t, os.WriteFile(config.TLS.revocationsPath(), olderList, 0o600))
+	for range 2 {
+		require.ErrorContains(t, authenticateAfterRestart(revoked), "is revoked")
+	}
+
+	replacement := newFixture(t)
+	config.TLS = replacement.openNode("hq", "hq-1", "").config.TLS
+	require.NoError(t, authenticateAfterRestart(replacement.issueCredentials("hq", certs.KindNode, "hq-3", time.Hour)), "another CA starts again at list 1")
+}
+
 func (f fixture) openNodeWithUser(user User) *Authority {
 	usersFile := filepath.Join(f.directory, "users.yaml")
 	require.NoError(f, UsersFile{Users: []User{user}}.Write(usersFile))

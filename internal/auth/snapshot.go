@@ -76,23 +76,11 @@ func loadSignedFiles(config Config, ca *x509.Certificate, previous *snapshot) (*
 	if ca.Equal(previous.ca) {
 		loaded.revocations = previous.revocations
 	}
-	err := loaded.loadRevocations(config.TLS.revocationsPath())
+	err := loaded.loadRevocations(config)
 	if loaded.revocations == nil {
 		return loaded, err
 	}
 	return loaded, errors.Join(err, loaded.loadKeyPair(config))
-}
-
-func (s *snapshot) loadRevocations(path string) error {
-	list, err := certs.ReadRevocations(path, s.ca)
-	if err != nil {
-		return err
-	}
-	if current := s.revocations; current != nil && current.Number != nil && list.Number != nil && list.Number.Cmp(current.Number) < 0 {
-		return fmt.Errorf("%s has number %d, which is older than the loaded list %d", path, list.Number, current.Number)
-	}
-	s.revocations = list
-	return nil
 }
 
 func (s *snapshot) loadKeyPair(config Config) error {

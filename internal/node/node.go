@@ -58,7 +58,11 @@ type node struct {
 // It returns the error of the first component that fails.
 func Run(ctx context.Context, config Config, options Options) (err error) {
 	n := &node{config: config, options: options, readBudget: readbudget.New(readbudget.DefaultCapacity)}
-	if n.authority, err = auth.Open(auth.Config{Local: config.identity(), TLS: config.TLS, UsersFile: config.UsersFile}); err != nil {
+	n.authority, err = auth.Open(auth.Config{
+		Local: config.identity(), TLS: config.TLS, UsersFile: config.UsersFile,
+		SavedRevocations: filepath.Join(config.DataDirectory, "applied.crl"),
+	})
+	if err != nil {
 		return err
 	}
 	if n.listeners, err = openListeners(config.resolveListen(), options.Insecure || config.TLS != nil); err != nil {

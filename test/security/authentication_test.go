@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/harness"
@@ -108,6 +111,28 @@ func TestRevocationEndsOpenStreamsOfClient(t *testing.T) {
 		require.Equal(t, 1, strings.Count(f.runCert("list"), "true"))
 	})
 	checkRevocation("hq/token", token, func() { runCommand(t, "user", "remove", "stolen", "--yes", "--file", f.Certificates().UsersPath()) })
+}
+
+func TestOlderRevocationListIsIgnoredAfterARestart(t *testing.T) {
+	f := startFleet(t, harness.Options{})
+	f.addUser("stolen", "append")
+	f.runCert("client", "stolen", "--realm", "hq")
+	certificate := f.locateCertificate("hq", "client-stolen")
+	credentials := f.loadCredentials(login.Identity{Certificate: certificate})
+	getStatus := func() error { return f.callHTTP(credentials, "hq", "GET /v1/status", nil) }
+	require.NoError(t, getStatus())
+	path := filepath.Join(filepath.Dir(certificate), "..", certs.RevocationsFileName)
+	olderList, err := os.ReadFile(path)
+	require.NoError(t, err)
+	f.runCert("revoke", "hq/stolen", "--yes")
+	f.waitForCode(api.CodeUnauthenticated, getStatus)
+
+	f.Stop("hq-1")
+	require.NoError(t, os.WriteFile(path, olderList, 0o600))
+	f.Restart("hq-1")
+	f.WaitForReady("hq-1")
+	require.Equal(t, api.CodeUnauthenticated, api.CodeOf(getStatus()))
+	require.Contains(t, f.readLog("hq-1"), "older than the applied list")
 }
 
 func TestDemoBuildsWithTLSAndCommandsFindItsCredentials(t *testing.T) {

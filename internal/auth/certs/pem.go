@@ -57,6 +57,11 @@ func ReadCertificate(path string) (*x509.Certificate, error) {
 	return readPEM(path, certificateBlock, x509.ParseCertificate)
 }
 
+// EncodeRevocations returns list in the format of ReadRevocations.
+func EncodeRevocations(list *x509.RevocationList) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: revocationBlock, Bytes: list.Raw})
+}
+
 // ReadRevocations reads a PEM revocation list and checks that ca signed it.
 func ReadRevocations(path string, ca *x509.Certificate) (*x509.RevocationList, error) {
 	list, err := readPEM(path, revocationBlock, x509.ParseRevocationList)
