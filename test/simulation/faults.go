@@ -25,8 +25,12 @@ type Faults struct {
 	MaxLossCount int
 	// IsRebuilding, if set, reports whether a node still lacks lost data from outside its Raft log.
 	IsRebuilding func(*Node) bool
+	// FillsDisksDuringRollbacks adds full disks to InjectRollback. It is an option so that other runs keep their random sequence.
+	FillsDisksDuringRollbacks bool
 
 	backups map[*Node][]*vfs.Memory
+	// nextBriefFill is the time before which fillDisksBriefly does nothing.
+	nextBriefFill time.Duration
 }
 
 // InjectAny injects or repairs one fault of any kind. The data that it destroys is always known to be lost.
@@ -39,7 +43,7 @@ func (f *Faults) InjectAny() {
 		node.Kill, node.CutPower, node.Pause, f.cutAllPower, f.loseLatestCopies,
 		func() { node.ArmPowerLoss(s.Random.IntN(20)) },
 		func() { node.SyncLatency = s.DrawDuration(DrawItem(s, 100*time.Millisecond, 8*time.Second)) },
-		func() { node.FS.SetCapacity(node.FS.UsedBytes() + 1) },
+		node.RefuseGrowth,
 		func() { r.Network.Block(node.Name, other.Name) },
 		func() { r.Network.Block(other.Name, node.Name) },
 		func() { r.Partition(shuffled[:half], shuffled[half:]) },
@@ -58,6 +62,11 @@ func (f *Faults) InjectAny() {
 // without any local trace. All other nodes must have been serving.
 func (f *Faults) InjectRollback(victims []*Node) {
 	r, victim := f.Realm, f.drawNode(victims)
+	if f.FillsDisksDuringRollbacks && r.Scheduler.DrawBool(0.5) {
+		// The delay lets the disk fill at any step of the boot that follows a rollback.
+		fill := DrawItem(r.Scheduler, func() { f.fillDisk(victim) }, f.fillDisksBriefly)
+		r.Scheduler.After(r.Scheduler.DrawDuration(DrawItem(r.Scheduler, 30*time.Millisecond, MaxFaultDelay/2)), fill)
+	}
 	DrawItem(r.Scheduler,
 		victim.Kill, victim.Pause, victim.Repair, victim.Repair, r.Network.Heal,
 		func() { r.Partition([]*Node{victim}, r.Nodes) },
@@ -68,6 +77,25 @@ func (f *Faults) InjectRollback(victims []*Node) {
 		},
 		func() { f.rollBackLatestCopies(victims) },
 	)()
+}
+
+// fillDisk fails either every write until the next boot, or each one that extends a file until the node is repaired.
+func (f *Faults) fillDisk(node *Node) {
+	node.Config.Logger.Info("fault: the disk is full")
+	DrawItem(f.Realm.Scheduler, node.RefuseWrites, node.RefuseGrowth)()
+}
+
+// fillDisksBriefly fills any disks, so briefly and rarely that no node becomes absent.
+func (f *Faults) fillDisksBriefly() {
+	s := f.Realm.Scheduler
+	if s.Now() < f.nextBriefFill {
+		return
+	}
+	f.nextBriefFill = s.Now() + 2*MaxFaultDelay
+	for _, node := range f.shuffleNodes()[s.Random.IntN(len(f.Realm.Nodes)):] {
+		f.fillDisk(node)
+		s.After(s.DrawDuration(MaxFaultDelay/2), node.Repair)
+	}
 }
 
 // loseLatestCopies lets a bare majority commit, then isolates the leader and destroys the data of its followers.

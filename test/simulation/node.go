@@ -185,6 +185,9 @@ func (n *Node) ArmIOError(operation vfs.Operation, skipCount int) {
 	})
 }
 
+// RefuseGrowth makes every write that extends a file return ENOSPC, until another file shrinks.
+func (n *Node) RefuseGrowth() { n.FS.SetCapacity(n.FS.UsedBytes() + 1) }
+
 // RefuseWrites makes every write return ENOSPC, also one into a preallocated WAL file.
 func (n *Node) RefuseWrites() {
 	n.FS.SetHook(func(operation vfs.Operation, _ string) error {

@@ -14,12 +14,16 @@ import (
 )
 
 func TestConsensusSurvivesRandomFaults(t *testing.T) {
-	simulation.RunSeeds(t, 40, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
+	simulation.RunSeeds(t, 40, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, false) })
+}
+
+func TestRandomFaultsCombineRollbacksWithFullDisks(t *testing.T) {
+	simulation.RunSeeds(t, 20, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, true) })
 }
 
 func TestOneSeedGivesOneRun(t *testing.T) {
 	for seed := range uint64(3) {
-		first, second := runRandomFaults(t, seed), runRandomFaults(t, seed)
+		first, second := runRandomFaults(t, seed, false), runRandomFaults(t, seed, false)
 		require.Equal(t, first.EventCount(), second.EventCount())
 		require.Equal(t, first.history, second.history)
 	}
@@ -33,13 +37,13 @@ type randomRun struct {
 	members []*simulation.Node
 }
 
-func runRandomFaults(t *testing.T, seed uint64) *randomRun {
+func runRandomFaults(t *testing.T, seed uint64, fillsDisksDuringRollbacks bool) *randomRun {
 	r := &randomRun{realmTest: newRealmTest(t, seed)}
 	r.realm.Config.CheckpointEntries = simulation.DrawItem(r.Scheduler, 8, 40, 1000)
 	r.fetchCount = simulation.DrawItem(r.Scheduler, 30, 1000)
 	r.realm.Network.DrawConditions()
 	r.members = r.realm.AddNodes(simulation.DrawItem(r.Scheduler, 1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 7))
-	r.faults = &simulation.Faults{Realm: r.realm}
+	r.faults = &simulation.Faults{Realm: r.realm, FillsDisksDuringRollbacks: fillsDisksDuringRollbacks}
 
 	r.foundUnderFaults()
 	r.faults.MaxLossCount = (len(r.members) - 1) / 2
@@ -49,6 +53,9 @@ func runRandomFaults(t *testing.T, seed uint64) *randomRun {
 	stopLoad := r.Repeat(50*time.Millisecond, r.sendRequests)
 	for range 2 {
 		simulation.DrawItem(r.Scheduler, r.runAnyFaults, r.runRollbacks, r.replaceMember)()
+		if fillsDisksDuringRollbacks {
+			r.runRollbacks()
+		}
 	}
 	r.runAnyFaults()
 	r.requireProgressOfMajority()

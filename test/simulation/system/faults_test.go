@@ -64,7 +64,7 @@ func (f *fleet) rotateUplinks(index int) {
 // disturbNodes injects faults into r until stop is called. Every node must have been serving.
 func (r *realm) disturbNodes() (stop func()) {
 	f, inject := r.fleet, r.injectFault
-	if r.faults.MaxLossCount > 0 && f.DrawBool(0.25) {
+	if r.faults.MaxLossCount > 0 && (r.faults.FillsDisksDuringRollbacks || f.DrawBool(0.25)) {
 		victims := simulation.DrawItems(f.Scheduler, r.faults.MaxLossCount, r.Nodes)
 		inject, r.hasRollbacks = func() { r.faults.InjectRollback(victims) }, true
 	}

@@ -19,6 +19,17 @@ func TestFleetSurvivesRandomFaults(t *testing.T) {
 	simulation.RunSeeds(t, 12, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
 }
 
+func TestRandomFaultsCombineRollbacksWithFullDisks(t *testing.T) {
+	simulation.RunSeeds(t, 4, func(t *testing.T, seed uint64) {
+		f := newFleet(t, seed)
+		f.drawTopology()
+		for _, r := range f.realms {
+			r.faults.FillsDisksDuringRollbacks = true
+		}
+		f.runFaultPhases()
+	})
+}
+
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	simulation.RunSeeds(t, 2, func(t *testing.T, seed uint64) {
 		first, second := runRandomFaults(t, seed), runRandomFaults(t, seed)
@@ -43,11 +54,16 @@ func TestRandomRunsReachEveryMechanism(t *testing.T) {
 	require.Empty(t, missing)
 }
 
-// runRandomFaults runs load under faults, and then requires progress from a
-// majority of each realm, and delivery over a network that is never whole.
 func runRandomFaults(t *testing.T, seed uint64) *fleet {
 	f := newFleet(t, seed)
 	f.drawTopology()
+	f.runFaultPhases()
+	return f
+}
+
+// runFaultPhases runs load under faults, and then requires progress from a
+// majority of each realm, and delivery over a network that is never whole.
+func (f *fleet) runFaultPhases() {
 	stopUplinkFaults := f.disturbUplinks()
 	f.foundRealms()
 	f.answerLossProbability = simulation.DrawItem(f.Scheduler, 0, 0.02)
@@ -66,7 +82,6 @@ func runRandomFaults(t *testing.T, seed uint64) *fleet {
 	stopLoad()
 	f.requireConvergence()
 	f.logger.Info("the run has ended", "counts", f.counts)
-	return f
 }
 
 // drawTopology links each site to headquarters, and some to each other. Some mirror third realms, over one route or two.
