@@ -1,4 +1,5 @@
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+NESTED_MODULES := $(dir $(wildcard benchmarks/*/go.mod experiments/*/go.mod))
 
 .PHONY: build
 build:
@@ -12,12 +13,11 @@ test:
 	go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/simulation -e '/test/fault$$')
 	go test -count=1 -timeout 60m $(TEST_FLAGS) ./test/fault
 	go test -timeout 60m $(filter-out -race,$(TEST_FLAGS)) ./test/simulation/...
-	go test -C benchmarks/peers $(TEST_FLAGS) ./...
+	for module in $(NESTED_MODULES); do go test -C $$module $(TEST_FLAGS) ./... || exit 1; done
 
-MODULES := . $(dir $(wildcard benchmarks/*/go.mod experiments/*/go.mod))
 .PHONY: lint
 lint:
-	for module in $(MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) run ./...) || exit 1; done
+	for module in . $(NESTED_MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) run ./...) || exit 1; done
 
 # Compares realmlog with NATS JetStream and etcd. PEERS_FLAGS=--help lists the flags.
 .PHONY: bench-peers build-peers
