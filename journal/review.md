@@ -31,6 +31,10 @@ also required with client certificates, because a false node could give a worker
 **Commit time, not event ID, identifies a consumer's event.** Writers repeat lost appends after a restore with the same IDs.
 A fork generation would have refused consumers that are still before the fork, and missed merged cursors that a restore assigns anew.
 
+**Imported wants fail at the limit of open wants.** They first bypassed it. Pausing the import would lose no request, but the
+same outbox carries cancels and outcomes, so two full realms that wait for each other would never continue. The failure
+reaches the requester like any other. An input want fails too, because its requester could claim any want to be one.
+
 **Appends from other realms are denied by default under TLS.** One stolen site could seal any stream of headquarters, which
 is irreversible, or move a consumer's cursor. `{realm}` must be followed by `/`, so that `site-1` cannot write under `site-10`.
 
@@ -55,8 +59,8 @@ orchestrator was not there: a want takes five or six commits, and at this rate f
 
 ## Left as it is
 
-- Any realm that mirrors this one, and is mirrored by it, can request wants, backfills and taints here, and imported wants
-  do not stop at the limit of open wants. No event is lost, but a stolen site can cause load until it is revoked.
+- Any realm that mirrors this one, and is mirrored by it, can request wants, backfills and taints here. No event is
+  lost, but a stolen site can cause load until it is revoked.
 - A reader that pages by position across a `fork resolve`, without waiting or reopening a consumer, is not warned.
 - `deadcode` reports only `fleet.NewProcess`, which the peer benchmarks use from their own module. A search for repeated
   lines found generated code, import lists and declarations of similar shape. Reading found three copies of realm pattern

@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,6 +30,31 @@ func TestOpenWantLimitRefusesOnlyNewRequests(t *testing.T) {
 
 		call(t, site.CancelWant, api.CancelRequest{ID: accepted.ID})
 		require.Equal(t, api.WantPending, call(t, site.CreateWant, excess).State)
+	})
+}
+
+func TestWantsOfAnotherRealmFailAtTheOpenWantLimit(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq := startRealm(t, "hq")
+		isLinkUp := linkRealms(hq, site)
+		site.applyJobs(newJob("a/{n}"))
+		advanceTime(time.Second)
+		isLinkUp.Store(false)
+		require.NoError(t, site.fold.withState(t.Context(), func(state *model.State) {
+			unexamined := &model.Want{}
+			for index := range model.MaxOpenWants - 1 {
+				state.Wants[fmt.Sprint(index)] = unexamined
+			}
+		}))
+		accepted, excess := hq.createWant("site/a/1"), hq.createWant("site/a/2")
+		isLinkUp.Store(true)
+		require.Contains(t, hq.awaitWant(excess, api.WantFailed).Message, "200000 open wants")
+		require.Equal(t, api.WantPending, hq.getWant(accepted).State)
+
+		call(t, hq.CancelWant, api.CancelRequest{ID: accepted})
+		hq.awaitWant(accepted, api.WantCanceled)
+		site.startWorker("w", 1)
+		hq.build("site/a/2")
 	})
 }
 

@@ -58,17 +58,15 @@ func (q *query) checkBuildable(name, requestStream string) error {
 // checkNewRequest leaves it to another realm to answer whether it has a job for the partition.
 func (q *query) checkNewRequest(name string) error {
 	var job *model.Job
-	var openWantCount int
+	var refusal error
 	// A match in a stale state is enough, because the scheduler decides again.
 	err := q.fold.withState(q.ctx, func(state *model.State) {
 		job, _ = state.ActiveJobs().FindJob(name)
-		openWantCount = len(state.Wants)
+		refusal = model.CheckOpenWants(q.config.Realm, len(state.Wants))
 	})
 	switch owner := partition.Realm(name); {
-	case err != nil:
-		return err
-	case openWantCount >= model.MaxOpenWants:
-		return api.Errorf(api.CodeOverloaded, "realm %q has %d open wants, which is the limit; see `realmlog want list --state active`", q.config.Realm, openWantCount)
+	case err != nil || refusal != nil:
+		return cmp.Or(err, refusal)
 	case owner != q.config.Realm:
 		return q.checkDelivery(owner)
 	case job == nil:

@@ -22,7 +22,7 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event) error {
 	case err != nil:
 		return model.SkipMalformed(event, err)
 	case message.Want != nil:
-		return s.createOnce(batch, model.KindWant, localID, func() { batch.CreateWant(localID, convertRemoteWant(*message.Want, event.Time)) })
+		return s.createOnce(batch, model.KindWant, localID, func() { s.importWant(batch, localID, convertRemoteWant(*message.Want, event.Time)) })
 	case message.Taint != nil:
 		message.Taint.Instances = nil
 		return s.createOnce(batch, model.KindTaint, localID, func() { batch.CreateTaint(localID, *message.Taint) })
@@ -60,6 +60,17 @@ func (s *Scheduler) validateMessage(message model.Message) (err error) {
 		err = fmt.Errorf("%.255q is not in realm %q", partitions, s.state.Realm)
 	}
 	return errors.Join(err, api.ValidateText("id", message.ID, api.MaxBuildIDBytes))
+}
+
+// importWant fails the want at the limit of open wants. Leaving it in the outbox would
+// also hold back the later cancels and outcomes, which are what ends open wants.
+func (s *Scheduler) importWant(batch *model.Batch, id string, created model.WantCreated) {
+	batch.CreateWant(id, created)
+	if refusal := model.CheckOpenWants(s.state.Realm, len(s.state.Wants)+s.importedWantCount); refusal != nil {
+		batch.EndWant(id, model.WantOutcome{State: api.WantFailed, Message: api.AsError(refusal, api.CodeOverloaded).Message})
+	} else {
+		s.importedWantCount++
+	}
 }
 
 func convertRemoteWant(requested model.WantCreated, requestedAt time.Time) model.WantCreated {

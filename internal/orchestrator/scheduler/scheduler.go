@@ -104,6 +104,8 @@ type Scheduler struct {
 	environment Environment
 	decisions   []*Decision
 	hasBacklog  bool
+	// importedWantCount is the count of wants that the imports of this round open.
+	importedWantCount int
 }
 
 // plan is derived from the State, and is rebuilt in each epoch.
@@ -151,7 +153,7 @@ func (s *Scheduler) Plan(environment Environment) []*Decision {
 	if s.inFlightCount > 0 || s.state.Position < s.awaitedPosition {
 		return nil
 	}
-	s.environment, s.decisions = environment, nil
+	s.environment, s.decisions, s.importedWantCount = environment, nil, 0
 	s.resetRetries()
 	if s.hasEpoch && s.state.Epoch != s.epoch {
 		s.hasEpoch = false
