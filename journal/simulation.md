@@ -157,8 +157,18 @@ could not replay 11 committed events while the uplink was cut. No event was lost
 A confirmed range is now discarded if it *ends* above the watermark and starts above the verified prefix. Below the
 watermark that drops only events that are already lost on this node. The seed passes with only that change.
 
-Still open: if such a range overlaps the prefix that the running process has verified, the node waits for a peer to
-receive the end of the range, or for its own restart. Truncating there could shorten the result of a read in progress.
+That left two cases, in which the node's reads of the block waited for the uplink or a restart. The range could overlap
+the prefix that the running process had verified. And only the start of a transfer discarded damage, which a cut-off
+realm never reaches. Now damage beyond the watermark starts a new attempt after 5 s, and is discarded also if it
+was verified, or is in an archive. `TestDamagedBlockAcrossTheWatermarkIsFetchedAgainWhileCutOff` failed before that.
+
+Truncating a verified prefix could shorten the result of a read in progress.
+
+| Option | Decision |
+| --- | --- |
+| Fetch the committed part of the block first, and replace the end of the log atomically | Not built. It needs a third kind of transfer, in the store and in the simulator. |
+| A read-write lock per mirror | Not built. A merged read would hold up to 199, and a slow one would block the writer. |
+| Count such truncations, and repeat a read during which the count changed | Chosen. It costs two atomic loads per page. |
 
 ## A truncated WAL file looked like a torn write
 

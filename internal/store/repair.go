@@ -50,6 +50,8 @@ func (s *Store) runRepairs(ctx context.Context) error {
 			slog.Error("cannot repair damaged blocks yet; retrying", "error", err)
 		}
 		if hasFailed = err != nil; hasFailed {
+			// The monitor of an archive discards damage that extends beyond every peer's copy.
+			s.originsChanged.Broadcast()
 			_ = notify.Sleep(ctx, retryInterval)
 		}
 	}

@@ -37,6 +37,8 @@ type Mirror struct {
 	source plan.Source
 	// retryTimes has the time until which each failed source is avoided.
 	retryTimes map[plan.Source]time.Time
+	// discardTime is when damage beyond the watermark is discarded; zero if there is none.
+	discardTime time.Time
 }
 
 type mirrorState struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/transfer"
 )
@@ -20,6 +21,8 @@ const (
 	MaxRetryDelay = 2 * time.Second
 	// persistentFailures is the count of failures without progress that is worth a warning.
 	persistentFailures = 5
+	// discardDelay gives a repair, or a watermark in flight, the time to keep the intact blocks after a damaged one.
+	discardDelay = 5 * time.Second
 )
 
 type writerState struct {
@@ -63,7 +66,7 @@ func (m *Mirror) loadSource() plan.Source {
 }
 
 // AssignSource selects the source that view calls for, or none unless enabled.
-// If that is a change, the writer must start a new attempt.
+// If that is a change, or damage must be discarded, the writer must start a new attempt.
 func (m *Mirror) AssignSource(now time.Time, view *plan.View, enabled bool) (changed bool) {
 	origin := convertOrigin(ReadOrigin(m.store, m.Origin))
 	m.HasBacklog.Store(view.HasBacklog(origin))
@@ -75,7 +78,18 @@ func (m *Mirror) AssignSource(now time.Time, view *plan.View, enabled bool) (cha
 		source = view.ChooseSource(origin, m.source, slices.Collect(maps.Keys(m.retryTimes)))
 	}
 	changed, m.source = source != m.source, source
-	return changed
+	return m.advanceDiscardTimer(now, origin) || changed
+}
+
+// advanceDiscardTimer returns true after each discardDelay with damage beyond the watermark. It requires mutex.
+func (m *Mirror) advanceDiscardTimer(now time.Time, origin plan.Origin) (isDue bool) {
+	isBeyondWatermark := func(damaged eventlog.Range) bool { return damaged.Last > origin.Watermark.Position }
+	if m.state.log == nil || !slices.ContainsFunc(m.state.log.Damaged(), isBeyondWatermark) {
+		m.discardTime = time.Time{}
+	} else if !now.Before(m.discardTime) {
+		isDue, m.discardTime = !m.discardTime.IsZero(), now.Add(discardDelay)
+	}
+	return isDue
 }
 
 // StartAttempt makes the log fit the committed state. The previous attempt must have ended.

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
@@ -21,6 +24,8 @@ import (
 	"github.com/kolvana/realmlog/internal/vfs"
 )
 
+var segmentPath = filepath.Join(machinetest.Directory, machine.MirrorsDirectory, "site.0", "00000000000000000001.seg")
+
 func failNextSegmentRead(fs *vfs.Memory) {
 	fs.SetHook(func(operation vfs.Operation, path string) error {
 		if operation != vfs.OperationRead || !strings.HasSuffix(path, ".seg") {
@@ -33,7 +38,6 @@ func failNextSegmentRead(fs *vfs.Memory) {
 
 func TestMirrorAboveTheWatermarkIsTruncatedOnlyForPersistentDamage(t *testing.T) {
 	site := machinetest.NewRealm(t, "site", 1100)
-	segmentPath := filepath.Join(machinetest.Directory, machine.MirrorsDirectory, "site.0", "00000000000000000001.seg")
 	for name, fault := range map[string]struct {
 		inject        func(*testing.T, *vfs.Memory)
 		expectedError error
@@ -71,9 +75,8 @@ func TestMirrorAboveTheWatermarkIsTruncatedOnlyForPersistentDamage(t *testing.T)
 	}
 }
 
-func TestDamageAcrossTheWatermarkIsDiscardedUnlessVerified(t *testing.T) {
+func TestDamageAcrossTheWatermarkIsDiscarded(t *testing.T) {
 	site := machinetest.NewRealm(t, "site", 1100)
-	segmentPath := filepath.Join(machinetest.Directory, machine.MirrorsDirectory, "site.0", "00000000000000000001.seg")
 	for name, scenario := range map[string]struct {
 		watermark, expectedEnd api.Position
 		isVerified             bool
@@ -81,7 +84,7 @@ func TestDamageAcrossTheWatermarkIsDiscardedUnlessVerified(t *testing.T) {
 	}{
 		"range contains the watermark":    {watermark: 11, expectedEnd: 0, expectedFirstError: codec.ErrCorrupt},
 		"range is below the watermark":    {watermark: 1100, expectedEnd: 1100},
-		"range overlaps the verified end": {watermark: 11, isVerified: true, expectedEnd: 1100},
+		"range overlaps the verified end": {watermark: 11, isVerified: true, expectedEnd: 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewMemory()
@@ -110,6 +113,79 @@ func TestDamageAcrossTheWatermarkIsDiscardedUnlessVerified(t *testing.T) {
 			require.True(t, hq.CheckMirror("site").Whole)
 		})
 	}
+}
+
+func TestReadDuringTheDiscardOfVerifiedEventsIsWholeOrBlocked(t *testing.T) {
+	const watermark = 1000
+	site := machinetest.NewRealm(t, "site", 100)
+	acrossBlocks := api.StreamAppend{Stream: "site/damaged", ExpectedVersion: api.NoStream}
+	for index := range watermark - 101 {
+		acrossBlocks.Events = append(acrossBlocks.Events, api.NewEvent{ID: strconv.Itoa(index), Type: "Reading"})
+	}
+	site.Commit(machine.EncodeAppend([]api.StreamAppend{acrossBlocks}))
+	site.AppendEvents("uncommitted", 100)
+	for range 20 {
+		fs := vfs.NewMemory()
+		hq := machinetest.Open(t, machine.Config{Realm: ownRealm, FS: fs})
+		hq.Receive(site, 1100)
+		hq.CommitWatermark(site, watermark)
+		log, err := hq.MirrorLog("site")
+		require.NoError(t, err)
+		_, err = log.Sync()
+		require.NoError(t, err)
+		view := hq.View()
+		ctx, stopReaders := context.WithCancel(t.Context())
+		var readers sync.WaitGroup
+		for _, read := range []func() (any, error){
+			func() (any, error) { return view.ReadStream(api.ReadStreamRequest{Stream: "site/damaged", Limit: 1}) },
+			func() (any, error) {
+				return view.ReadEvents(api.ReadEventsRequest{Realm: "site", After: watermark - 1})
+			},
+			func() (any, error) { return view.ReadEvents(api.ReadEventsRequest{After: watermark - 1}) },
+			func() (any, error) { return view.ListStreams(api.ListStreamsRequest{}) },
+		} {
+			expected, err := read()
+			require.NoError(t, err)
+			readers.Go(func() {
+				for isCorrect := true; isCorrect && ctx.Err() == nil; {
+					actual, err := read()
+					isCorrect = machine.IsBlocked(err) || assert.NoError(t, err) && assert.Equal(t, expected, actual)
+				}
+			})
+		}
+		segment, err := vfs.ReadFile(fs, segmentPath)
+		require.NoError(t, err)
+		eventlogtest.FlipBit(t, fs, segmentPath, len(segment)-1)
+		require.NotEmpty(t, eventlogtest.FindDamage(t, log.EventLog()))
+		_, _, err = hq.ReconcileMirror("site")
+		stopReaders()
+		readers.Wait()
+		require.NoError(t, err)
+		require.EqualValues(t, 512, log.End())
+		require.EqualValues(t, 101, hq.ReadablePosition("site"), "a stale read ends with a whole append")
+	}
+}
+
+func TestDamageAcrossTheEndOfAnArchiveIsFetchedAgain(t *testing.T) {
+	site, fs := machinetest.NewRealm(t, "site", 1100), vfs.NewMemory()
+	hq := machinetest.Open(t, machine.Config{Realm: ownRealm, FS: fs, Fetch: func(_ context.Context, _ string, sink transfer.Sink, until event.Mark) error {
+		return machinetest.CopyLog(site.OwnLog().EventLog(), sink, until.Position)
+	}})
+	hq.Receive(site, 1100)
+	hq.CommitWatermark(site, 11)
+	log, err := hq.MirrorLog("site")
+	require.NoError(t, err)
+	_, err = log.Sync()
+	require.NoError(t, err)
+	hq.Commit(machine.EncodeFork("site", 0, "conflict", nil))
+	resolution, _, err := hq.View().PlanForkResolution("site", "")
+	require.NoError(t, err)
+	hq.Commit(resolution)
+	eventlogtest.FlipBit(t, fs, segmentPath, 100)
+	require.NotEmpty(t, eventlogtest.FindDamage(t, log.EventLog()))
+
+	require.NoError(t, hq.FillArchive(t.Context(), &hq.View().Histories()[0]))
+	require.NoError(t, hq.View().CheckMirrorsWhole())
 }
 
 func TestInstallKeepsTheOwnLogAfterOneFailedRead(t *testing.T) {

@@ -76,6 +76,8 @@ type Machine struct {
 	mutex           sync.Mutex
 	mirrors         map[mirrorKey]*mirror
 	declaredOrigins map[string]bool
+	// readableTruncationCount counts the truncations that removed readable events of a mirror.
+	readableTruncationCount atomic.Uint64
 }
 
 // Open opens or creates the logs in config.Directory. The state is empty until Restore.

@@ -31,7 +31,7 @@ func (h *History) key() mirrorKey { return mirrorKey{realm: h.Realm, number: h.N
 // Its bytes arrive outside the Raft log, so they may stop short of the
 // watermark, go beyond it, or belong to a history that was never committed. A
 // prefix becomes readable only when the local chain hash at a committed mark
-// equals that mark, and is never truncated afterwards.
+// equals that mark. Afterwards only damage shortens it; see readGuard.
 type mirror struct {
 	// mutex guards the fields, and orders verification and truncation.
 	mutex sync.Mutex
@@ -123,18 +123,24 @@ func (r *mirror) check(history *History) (result MirrorCheck, err error) {
 	return result, err
 }
 
-// discardInvalid truncates a mirror that contradicts history, or whose damage
-// extends beyond the watermark, where no peer need have a copy. The damage must be
-// confirmed, because a watermark that counts this copy may be in flight.
+// discardInvalid truncates a mirror that contradicts history or has damage beyond the watermark.
 func (m *Machine) discardInvalid(local *mirror, history *History) error {
 	// checkErr may come from a damaged range that contains the watermark.
 	result, checkErr := local.check(history)
 	if checkErr == nil && result.Contradicts {
 		return m.truncateMirror(local, history, local.verified)
 	}
-	isDiscardable := func(damaged eventlog.Range) bool {
-		return damaged.First > local.verified && damaged.Last > history.Watermark.Position
-	}
+	// After an incomplete check, the caller must retry before it uses the remaining prefix.
+	return errors.Join(checkErr, m.discardUncommittedDamage(local, history))
+}
+
+// discardUncommittedDamage truncates a mirror before damage that extends beyond the
+// watermark, where no peer need have a copy. The damage must be confirmed, because
+// a watermark that counts this copy may be in flight.
+func (m *Machine) discardUncommittedDamage(local *mirror, history *History) error {
+	// A reader may have verified a later watermark than that of history.
+	committed := max(history.Watermark.Position, local.verified)
+	isDiscardable := func(damaged eventlog.Range) bool { return damaged.Last > committed }
 	for _, damaged := range local.log.Damaged() {
 		if !isDiscardable(damaged) {
 			continue
@@ -144,11 +150,10 @@ func (m *Machine) discardInvalid(local *mirror, history *History) error {
 			return err
 		}
 		if index := slices.IndexFunc(confirmed, isDiscardable); index >= 0 {
-			// After an incomplete check, the caller must retry before it uses the remaining prefix.
-			return errors.Join(checkErr, m.truncateMirror(local, history, confirmed[index].First-1))
+			return m.truncateMirror(local, history, confirmed[index].First-1)
 		}
 	}
-	return checkErr
+	return nil
 }
 
 // truncateMirror refuses until the node is confirmed. Before that its state may
@@ -160,8 +165,37 @@ func (m *Machine) truncateMirror(local *mirror, history *History, keep api.Posit
 	if m.config.IsConfirmed != nil && !m.config.IsConfirmed() {
 		return fmt.Errorf("the mirror of realm %s cannot be truncated to position %d until the node is confirmed", history.Name, keep)
 	}
-	slog.Warn("discarding mirrored events that are not part of the committed history", "origin", history.Name, "first", keep+1, "last", local.log.End())
+	slog.Warn("discarding mirrored events that are damaged or not part of the committed history", "origin", history.Name, "first", keep+1, "last", local.log.End())
+	return m.truncateLog(local, keep)
+}
+
+// truncateLog requires the mutex of local, which keeps a read from starting meanwhile.
+func (m *Machine) truncateLog(local *mirror, keep api.Position) error {
+	if keep < local.verified {
+		m.readableTruncationCount.Add(1)
+		// After an error the mark is zero, and check verifies the remaining watermarks again.
+		boundary, _ := local.log.BoundaryAt(keep)
+		local.verified = boundary.Position
+	}
 	return local.log.Truncate(keep)
+}
+
+// readGuard detects that a mirror lost readable events during a read, whose result may then omit them.
+type readGuard struct {
+	machine         *Machine
+	truncationCount uint64
+}
+
+// startRead must precede the read's first openSource or openHistory.
+func (v *View) startRead() readGuard {
+	return readGuard{machine: v.machine, truncationCount: v.machine.readableTruncationCount.Load()}
+}
+
+// finishRead sets *err to ErrMirrorBehind if the read must be repeated.
+func (g readGuard) finishRead(err *error) {
+	if g.machine.readableTruncationCount.Load() != g.truncationCount {
+		*err = fmt.Errorf("%w: a damaged block was discarded during the read", ErrMirrorBehind)
+	}
 }
 
 // OpenHistory returns this node's copy of history, which it creates if necessary.
@@ -275,15 +309,15 @@ func (m *Machine) DiscardUnverified(origin string) error {
 
 // FillArchive fetches what this node lacks of an archived history and makes it durable.
 func (m *Machine) FillArchive(ctx context.Context, archive *History) error {
+	if err := m.withMirror(archive, func(local *mirror) error { return m.discardUncommittedDamage(local, archive) }); err != nil {
+		return err
+	}
 	log, result, err := m.CheckHistory(archive)
 	if err != nil || result.Whole {
 		return err
 	}
 	err = m.fillLog(ctx, archive.LogName(), log, result.Readable, archive.Watermark, func(keep api.Position) error {
-		return m.withMirror(archive, func(local *mirror) error {
-			local.verified = min(local.verified, keep)
-			return log.Truncate(keep)
-		})
+		return m.withMirror(archive, func(local *mirror) error { return m.truncateLog(local, keep) })
 	})
 	if err == nil {
 		_, err = log.Sync()

@@ -31,7 +31,8 @@ func (v *View) openWholeOrigin(origin string) (*History, *storage.Log, error) {
 
 // PlanFence returns the command that fences the mirror of origin at its
 // watermark and starts incarnation id. It is refused if the watermark moves first.
-func (v *View) PlanFence(origin, id string) ([]byte, api.Incarnation, error) {
+func (v *View) PlanFence(origin, id string) (_ []byte, _ api.Incarnation, err error) {
+	defer v.startRead().finishRead(&err)
 	history, log, err := v.openWholeOrigin(origin)
 	if err != nil {
 		return nil, api.Incarnation{}, err
@@ -42,7 +43,8 @@ func (v *View) PlanFence(origin, id string) ([]byte, api.Incarnation, error) {
 
 // PlanForkResolution returns the command that archives the forked mirror of
 // origin. An empty archive selects the default name.
-func (v *View) PlanForkResolution(origin, archive string) ([]byte, api.ForkResolution, error) {
+func (v *View) PlanForkResolution(origin, archive string) (_ []byte, _ api.ForkResolution, err error) {
+	defer v.startRead().finishRead(&err)
 	history, log, err := v.openWholeOrigin(origin)
 	if err != nil {
 		return nil, api.ForkResolution{}, err

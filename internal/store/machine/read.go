@@ -89,7 +89,8 @@ func (v *View) ReadStream(request api.ReadStreamRequest) (api.StreamPage, error)
 }
 
 // ReadStreamWithin is ReadStream with maxBytes instead of api.MaxPageBytes.
-func (v *View) ReadStreamWithin(request api.ReadStreamRequest, maxBytes int) (api.StreamPage, error) {
+func (v *View) ReadStreamWithin(request api.ReadStreamRequest, maxBytes int) (_ api.StreamPage, err error) {
+	defer v.startRead().finishRead(&err)
 	page := api.StreamPage{LastVersion: api.NoStream}
 	if err := ResolveStreamRequest(&request); err != nil {
 		return page, err
@@ -123,7 +124,8 @@ func (v *View) ReadEvents(request api.ReadEventsRequest) (api.EventPage, error) 
 }
 
 // ReadEventsWithin is ReadEvents with maxBytes instead of api.MaxPageBytes.
-func (v *View) ReadEventsWithin(request api.ReadEventsRequest, maxBytes int) (api.EventPage, error) {
+func (v *View) ReadEventsWithin(request api.ReadEventsRequest, maxBytes int) (_ api.EventPage, err error) {
+	defer v.startRead().finishRead(&err)
 	if err := ResolveEventsRequest(&request); err != nil {
 		return api.EventPage{}, err
 	}
@@ -255,7 +257,8 @@ func (s *scan) read(maxEvents, maxBytes int) ([]api.Event, error) {
 }
 
 // ListStreams implements api.Store.ListStreams. An archive is listed only if Prefix names it.
-func (v *View) ListStreams(request api.ListStreamsRequest) (api.StreamList, error) {
+func (v *View) ListStreams(request api.ListStreamsRequest) (_ api.StreamList, err error) {
+	defer v.startRead().finishRead(&err)
 	if err := ResolveListRequest(&request); err != nil {
 		return api.StreamList{}, err
 	}

@@ -86,7 +86,8 @@ func (v *View) ReadablePosition(realm string) (api.Position, error) {
 }
 
 // Lineage returns the lineage of the readable prefix of realm, own or mirrored.
-func (v *View) Lineage(realm string) (Lineage, error) {
+func (v *View) Lineage(realm string) (_ Lineage, err error) {
+	defer v.startRead().finishRead(&err)
 	found, err := v.openSource(realm)
 	if err != nil {
 		return nil, err

@@ -4,11 +4,14 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 	"github.com/kolvana/realmlog/internal/vfs"
 	"github.com/kolvana/realmlog/test/simulation"
 )
@@ -96,4 +99,27 @@ func TestLogFetchedBeforeAFailedSyncIsDurableAfterTheNextBoot(t *testing.T) {
 	victim.FS = victim.FS.Crash(nil)
 	victim.Start()
 	require.False(t, victim.Status().Damaged)
+}
+
+func TestDamagedBlockAcrossTheWatermarkIsFetchedAgainWhileCutOff(t *testing.T) {
+	f, site := foundSite(t, *simulation.FirstSeed, 3)
+	headquarters, holder := f.realms[0], site.Nodes[0]
+	headquarters.requireAppend(0)
+	site.requireReplay(recoveryTimeout, f.mapEnds(site.findCommittedEnd), site.Nodes...)
+	f.uplinks[0].cut()
+	f.RunFor(time.Minute)
+
+	// Only holder has received the end of the block that contains the watermark.
+	headquarters.requireAppend(blockBytes)
+	source := headquarters.servers[headquarters.Nodes[0]].OwnLog()
+	log, err := site.servers[holder].MirrorLog("hq")
+	require.NoError(t, err)
+	require.NoError(t, machinetest.CopyLog(source.EventLog(), log, source.End()))
+	_, err = log.Sync()
+	require.NoError(t, err)
+	eventlogtest.FlipBit(t, holder.FS, storeDirectory+"/mirrors/hq.0/00000000000000000001.seg", 100)
+	require.NotEmpty(t, eventlogtest.FindDamage(t, log.EventLog()))
+
+	site.waitUntil("the mirror is whole", func() bool { return site.servers[holder].View().CheckMirrorsWhole() == nil })
+	site.requireReplay(recoveryTimeout, f.mapEnds(site.findVisibleEnd), holder)
 }
