@@ -127,8 +127,12 @@ Options not chosen:
 With one node down and two full disks, an intact and connected node was therefore impaired, while the grace period kept
 running on the full ones. Once they had space, a pause of 1 s let them elect a leader without it, although one of them
 was silently rolled back. A node now judges its own disk as its peers do.
-`TestStaleMajorityDoesNotOutvoteAnIntactNodeAfterFullDisks` fails 4 of 4 seeds without that. The random runs cannot
-find it, because they never combine an untraceable rollback with a full disk.
+`TestStaleMajorityDoesNotOutvoteAnIntactNodeAfterFullDisks` fails 4 of 4 seeds without that. The random runs could not
+find it, because they never combined an untraceable rollback with a full disk.
+
+`TestRandomFaultsCombineRollbacksWithFullDisks` now does, in both simulators. It is a test of its own, so other seeds keep
+their runs. A full disk makes a node absent, so within the fault bound only a rollback victim stays full, and any other
+node for at most 1 s. The fault above needs a further node that is full for longer, and still has only its directed test.
 
 ## One read error discarded a durable mirror
 
