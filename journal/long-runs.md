@@ -32,6 +32,18 @@ scheduler assigned the run to it again. The announcement now comes first.
 cores no attempt was applied within the 10 s proposal timeout, and each retry added 14 MB of work. The test now runs apart
 from its package's other tests, with the same limits.
 
+A later profile showed that apply was not the main cost. Over four fifths of the time was in the kernel, and the test
+allocated 2.3 GB. 61% of that was the in-memory disk, regrowing WAL files while they were zeroed in chunks. The WAL
+also zeroed a file that one large record overwrote at once. Under `-race`, on a host with a load average near 100:
+
+| Build | CPU seconds | Wall seconds |
+| --- | --- | --- |
+| Before | 66, 87, 91 | 21.6, 23.8, 21.8 |
+| `vfs.Memory` doubles a file's capacity | 46, 61, 59 | 13.8, 15.5, 14.4 |
+| Also, the WAL writes no zeroes where the record goes | 68, 53, 56 | 17.4, 13.0, 15.9 |
+
+The second change is within the noise here. It stays because each node no longer writes and syncs 14 MB of zeroes before that commit.
+
 **A starved host.** In one `-race` run on 32 cores, `prompt_refusal` saw refusals take up to 6 s. The link had been
 declared down after 5 s, and the history showed local appends taking up to 9 s in the same seconds: all packages were
 running at once. `make test` now runs the fault suite after the other packages, with the same limits.

@@ -54,11 +54,15 @@ func (n *inode) syncEntries() {
 	n.durableEntries, n.unsyncedChanges = maps.Clone(n.entries), nil
 }
 
+// resizeBytes doubles the capacity. With append, a file that grows in chunks would allocate five times its size.
 func resizeBytes(data []byte, size int) []byte {
-	if size <= len(data) {
-		return data[:size]
+	if size > cap(data) {
+		grown := make([]byte, size, max(size, 2*len(data)))
+		copy(grown, data)
+		return grown
 	}
-	return append(data, make([]byte, size-len(data))...)
+	clear(data[min(len(data), size):size])
+	return data[:size]
 }
 
 func (n *inode) markDirty(start, end int) {

@@ -54,7 +54,7 @@ func (l *Log) Prepare() error {
 	if next != nil {
 		return nil
 	}
-	next, err := l.createFile(current.number+1, l.chooseNextFileBytes())
+	next, err := l.createFile(current.number+1, l.chooseNextFileBytes(), 0)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.next = next
@@ -75,13 +75,13 @@ func (l *Log) chooseNextFileBytes() int64 {
 	return min(size, l.options.MaxFileBytes)
 }
 
-// replaceEmptyFile replaces the current file, which must have no record, by one of at least size bytes.
-func (l *Log) replaceEmptyFile(size int64) error {
+// replaceEmptyFile replaces the current file, which must have no record, by one for a record that ends at recordEnd.
+func (l *Log) replaceEmptyFile(recordEnd int64) error {
 	previous := l.current
 	l.markCurrentFull()
 	l.directoryMutex.Lock()
 	defer l.directoryMutex.Unlock()
-	file, err := l.createFile(previous.number, size)
+	file, err := l.createFile(previous.number, max(recordEnd, previous.size), recordEnd)
 	if l.mayBeUnlinked = err != nil; err != nil {
 		return err
 	}
@@ -99,7 +99,8 @@ func (l *Log) markCurrentFull() {
 }
 
 // createFile gives a file its name only once its header and size are durable.
-func (l *Log) createFile(number uint64, size int64) (_ *openFile, err error) {
+// It writes no zeroes below recordEnd, which the caller overwrites next.
+func (l *Log) createFile(number uint64, size, recordEnd int64) (_ *openFile, err error) {
 	path, open := l.formatPath(number, freeSuffix), l.fs.Create
 	if len(l.freePaths) > 0 {
 		path, open, l.freePaths = l.freePaths[0], l.fs.Open, l.freePaths[1:]
@@ -108,7 +109,7 @@ func (l *Log) createFile(number uint64, size int64) (_ *openFile, err error) {
 	if file.File, err = open(path); err != nil {
 		return nil, err
 	}
-	if err = file.initialize(l.isNextFileUrgent); err == nil {
+	if err = file.initialize(recordEnd, l.isNextFileUrgent); err == nil {
 		err = l.fs.Rename(path, l.formatPath(number, fileSuffix))
 	}
 	if err == nil {
@@ -122,8 +123,11 @@ func (l *Log) createFile(number uint64, size int64) (_ *openFile, err error) {
 
 // initialize syncs each chunk of zeroes until isUrgent returns true. A sync of
 // the whole file would delay those of the records by many milliseconds.
-func (f *openFile) initialize(isUrgent func() bool) error {
+func (f *openFile) initialize(recordEnd int64, isUrgent func() bool) error {
 	offset, err := f.Size()
+	if err == nil && offset < recordEnd {
+		offset, err = recordEnd, f.Truncate(recordEnd)
+	}
 	if err != nil {
 		return err
 	}

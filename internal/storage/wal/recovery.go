@@ -55,7 +55,7 @@ func (l *Log) recoverFiles(visit func(Sequence, []byte) error) error {
 		return err
 	}
 	if len(numbers) == 0 {
-		l.current, err = l.createFile(1, l.options.MinFileBytes)
+		l.current, err = l.createFile(1, l.options.MinFileBytes, 0)
 		return err
 	}
 	// Writing resumes in the last file with a record. Prepare replaces an empty file after it.

@@ -136,7 +136,7 @@ func (l *Log) writeRecord(record []byte) error {
 		}
 	}
 	if l.offset+recordBytes > l.current.size || l.mayBeUnlinked {
-		if err := l.replaceEmptyFile(max(l.offset+recordBytes, l.current.size)); err != nil {
+		if err := l.replaceEmptyFile(l.offset + recordBytes); err != nil {
 			return err
 		}
 	}

@@ -124,6 +124,21 @@ func TestTruncatedRecordLargerThanAFileIsCorruption(t *testing.T) {
 	}
 }
 
+func TestRecordLargerThanAFileIsNotPrecededByZeroes(t *testing.T) {
+	fs := vfs.NewMemory()
+	log, _, _ := openAndVerify(t, fs)
+	writeCount := 0
+	fs.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationWrite {
+			writeCount++
+		}
+		return nil
+	})
+	_, err := log.Write(make([]byte, 4*zeroChunkBytes))
+	require.NoError(t, err)
+	require.Equal(t, 2, writeCount, "the file header and the record")
+}
+
 func TestRecordAfterAFailedFileReplacementIsDurable(t *testing.T) {
 	fs := vfs.NewMemory()
 	log, _, _ := openAndVerify(t, fs)
