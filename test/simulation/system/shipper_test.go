@@ -123,11 +123,11 @@ func (s *shipper) buildView(status *consensus.Status) *plan.View {
 
 func (s *shipper) publishReport() {
 	sent := receivedReport{Report: s.view.Local, sendTime: s.Now()}
-	message := (&plan.Gossip{Report: *sent.Report}).Encode()
-	if bytes.Equal(message, s.publishedReport) && s.Now()-s.publishTime < plan.ReportInterval-plan.LivenessInterval {
+	message, urgentFields := (&plan.Gossip{Report: *sent.Report}).Encode(), sent.EncodeUrgentFields()
+	if bytes.Equal(urgentFields, s.publishedReport) && s.Now()-s.publishTime < plan.ReportInterval-plan.LivenessInterval {
 		return
 	}
-	s.publishedReport, s.publishTime = message, s.Now()
+	s.publishedReport, s.publishTime = urgentFields, s.Now()
 	for _, node := range s.realm.Nodes {
 		if peer := s.realm.findServer(node); peer != s.server && s.canReach(peer) {
 			s.realm.Network.Send(s.node.Name, node.Name, len(message), func() { peer.shipper.receiveReport(s.node, sent) })
