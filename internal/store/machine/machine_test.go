@@ -309,3 +309,16 @@ func (r *modelRun) compareStreamList(t *rapid.T) {
 	}
 	require.Equal(t, r.model.listStreams(request.Prefix), actual)
 }
+
+func TestReplayFromAFuturePositionContinuesAfterAnEmptyPage(t *testing.T) {
+	node := machinetest.NewRealm(t, ownRealm, 1)
+	request := api.ReadEventsRequest{Realm: ownRealm, After: 4, FoundingID: new(api.CurrentFounding)}
+	for _, expectedCount := range []int{0, 0, 1} {
+		node.AppendEvents("later", 1)
+		page, err := node.View().ReadEvents(request)
+		require.NoError(t, err)
+		require.Len(t, page.Events, expectedCount)
+		page.FoundingID = "set by the store"
+		request.Advance(page)
+	}
+}

@@ -17,8 +17,9 @@ const (
 func isCurrentFounding(id *api.FoundingID) bool { return id != nil && *id == api.CurrentFounding }
 
 // CheckReplayStart returns an error unless the replay of a realm can continue in its current history.
-func (v *View) CheckReplayStart(request api.ReadEventsRequest) error {
-	_, _, err := v.resolveStart(&request)
+func (v *View) CheckReplayStart(request api.ReadEventsRequest) (err error) {
+	defer v.startRead().finishRead(&err)
+	_, _, err = v.resolveStart(&request)
 	return err
 }
 
@@ -42,7 +43,9 @@ func (v *View) decodeAfter(request *api.ReadEventsRequest, ranges cursorRanges, 
 		return nil
 	}
 	realm, maxIndex := cmp.Or(request.Realm, v.machine.realm), head+maxCursorLead
-	if realm == v.machine.realm && !request.Stale && !request.Backward {
+	// The cursor of an empty page is beyond the head if its request named a future position.
+	followsPage := request.FoundingID != nil && *request.FoundingID != "" && !isCurrentFounding(request.FoundingID)
+	if realm == v.machine.realm && !request.Stale && !request.Backward && !followsPage {
 		// The view has every event that any node has returned.
 		maxIndex = head
 	}
