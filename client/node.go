@@ -13,6 +13,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/socket"
 	"github.com/kolvana/realmlog/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func newNode(address string, dialer dialer, isEndpoint bool) (*node, error) {
 }
 
 func (n *node) dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := socket.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,8 @@ import (
 	"net"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kolvana/realmlog/internal/socket"
 )
 
 // WrapListener returns a listener whose connections charge their reads to b.
@@ -19,17 +21,17 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if socket, isTCP := accepted.(*net.TCPConn); isTCP {
-		limitUnsentBytes(socket)
+	if tcp, isTCP := accepted.(*net.TCPConn); isTCP {
+		limitUnsentBytes(tcp)
 	}
-	return &connection{Conn: accepted, budget: l.budget}, nil
+	return &connection{Conn: socket.Wrap(accepted), budget: l.budget}, nil
 }
 
 // limitUnsentBytes keeps the kernel from buffering several MiB for a stalled client.
 // It does not limit the bytes in flight. It fails only for a socket that is already closed.
-func limitUnsentBytes(socket *net.TCPConn) {
+func limitUnsentBytes(tcp *net.TCPConn) {
 	const maxUnsentBytes = 128 << 10
-	if raw, err := socket.SyscallConn(); err == nil {
+	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		})
@@ -51,8 +53,8 @@ func (c *connection) Close() error {
 
 // CloseWrite lets net/http deliver a refusal to a client that is still sending.
 func (c *connection) CloseWrite() error {
-	if socket, isTCP := c.Conn.(*net.TCPConn); isTCP {
-		return socket.CloseWrite()
+	if tcp, isTCP := c.Conn.(*socket.Conn); isTCP {
+		return tcp.CloseWrite()
 	}
 	return nil
 }

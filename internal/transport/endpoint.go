@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/socket"
 )
 
 const (
@@ -41,7 +42,7 @@ func (e *Endpoint) Handle(channel Channel, handler Handler) { e.handlers.Store(c
 
 // DialTCP opens a TCP connection to address.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return socket.Dial(ctx, address)
 }
 
 // Dial implements Network.
@@ -52,12 +53,12 @@ func (e *Endpoint) Dial(ctx context.Context, address string, expected Identity, 
 	if dialSocket == nil {
 		dialSocket = DialTCP
 	}
-	socket, err := dialSocket(ctx, address)
+	stream, err := dialSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	stopCancellation := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	conn, err := e.runClientHandshake(ctx, socket, expected, channel)
+	stopCancellation := context.AfterFunc(ctx, func() { _ = stream.Close() })
+	conn, err := e.runClientHandshake(ctx, stream, expected, channel)
 	if !stopCancellation() {
 		if err == nil {
 			_ = conn.Close()
@@ -65,10 +66,11 @@ func (e *Endpoint) Dial(ctx context.Context, address string, expected Identity, 
 		err = ctx.Err()
 	}
 	if err != nil {
-		_ = socket.Close()
+		_ = stream.Close()
 		logHandshakeFailure("outbound", address, err)
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
+	conn.Socket, _ = stream.(*socket.Conn)
 	return conn, nil
 }
 
@@ -80,10 +82,10 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	for {
-		socket, err := listener.Accept()
+		stream, err := listener.Accept()
 		switch {
 		case err == nil:
-			handlers.Go(func() { e.serveSocket(ctx, socket) })
+			handlers.Go(func() { e.serveSocket(ctx, socket.Wrap(stream)) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -95,19 +97,19 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (e *Endpoint) serveSocket(ctx context.Context, socket net.Conn) {
+func (e *Endpoint) serveSocket(ctx context.Context, stream net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	conn, handler, err := e.runServerHandshake(ctx, socket)
+	context.AfterFunc(ctx, func() { _ = stream.Close() })
+	_ = stream.SetDeadline(time.Now().Add(handshakeTimeout))
+	conn, handler, err := e.runServerHandshake(ctx, stream)
 	if conn != nil {
 		defer conn.Close()
 	}
 	if err != nil {
-		logHandshakeFailure("inbound", socket.RemoteAddr().String(), err)
+		logHandshakeFailure("inbound", stream.RemoteAddr().String(), err)
 		return
 	}
-	_ = socket.SetDeadline(time.Time{})
+	_ = stream.SetDeadline(time.Time{})
 	handler(ctx, conn)
 }

@@ -66,22 +66,22 @@ func (e *Endpoint) checkClaim(claimed, proven Identity) error {
 	return nil
 }
 
-func (e *Endpoint) runClientHandshake(ctx context.Context, socket net.Conn, expected Identity, channel Channel) (conn *Conn, err error) {
+func (e *Endpoint) runClientHandshake(ctx context.Context, stream net.Conn, expected Identity, channel Channel) (conn *Conn, err error) {
 	var proven Identity
 	if e.Security != nil {
-		if socket, proven, err = e.Security.SecureClient(ctx, socket); err != nil {
+		if stream, proven, err = e.Security.SecureClient(ctx, stream); err != nil {
 			return nil, err
 		}
 	}
 	defer func() {
 		if err != nil {
-			_ = socket.Close()
+			_ = stream.Close()
 		}
 	}()
-	if err := writeHello(socket, hello{Realm: e.Local.Realm, Node: e.Local.Node, Channel: channel}); err != nil {
+	if err := writeHello(stream, hello{Realm: e.Local.Realm, Node: e.Local.Node, Channel: channel}); err != nil {
 		return nil, err
 	}
-	reply, err := readHello(socket)
+	reply, err := readHello(stream)
 	if err != nil {
 		return nil, err
 	}
@@ -94,17 +94,17 @@ func (e *Endpoint) runClientHandshake(ctx context.Context, socket net.Conn, expe
 	if reply.Refusal != "" {
 		return nil, fmt.Errorf("node %q refused the connection: %s", reply.Node, reply.Refusal)
 	}
-	return &Conn{Conn: socket, Remote: reply.identity()}, nil
+	return &Conn{Conn: stream, Remote: reply.identity()}, nil
 }
 
-func (e *Endpoint) runServerHandshake(ctx context.Context, socket net.Conn) (conn *Conn, handler Handler, err error) {
+func (e *Endpoint) runServerHandshake(ctx context.Context, stream net.Conn) (conn *Conn, handler Handler, err error) {
 	var proven Identity
 	if e.Security != nil {
-		if socket, proven, err = e.Security.SecureServer(ctx, socket); err != nil {
+		if stream, proven, err = e.Security.SecureServer(ctx, stream); err != nil {
 			return nil, nil, err
 		}
 	}
-	request, err := readHello(socket)
+	request, err := readHello(stream)
 	if err == nil {
 		handler, err = e.selectHandler(request, proven)
 	}
@@ -112,7 +112,7 @@ func (e *Endpoint) runServerHandshake(ctx context.Context, socket net.Conn) (con
 	if err != nil {
 		reply.Refusal = err.Error()
 	}
-	return &Conn{Conn: socket, Remote: request.identity()}, handler, errors.Join(err, writeHello(socket, reply))
+	return &Conn{Conn: stream, Remote: request.identity()}, handler, errors.Join(err, writeHello(stream, reply))
 }
 
 func (e *Endpoint) selectHandler(request hello, proven Identity) (Handler, error) {

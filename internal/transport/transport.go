@@ -4,6 +4,8 @@ package transport
 import (
 	"context"
 	"net"
+
+	"github.com/kolvana/realmlog/internal/socket"
 )
 
 // Channel names the protocol of a connection. Each connection has its own
@@ -21,6 +23,8 @@ type Conn struct {
 	net.Conn
 	// Remote is proven by its certificate if the transport uses TLS.
 	Remote Identity
+	// Socket is the TCP socket below a dialed connection, or nil.
+	Socket *socket.Conn
 }
 
 // Handler serves one accepted connection. The transport closes conn when the
