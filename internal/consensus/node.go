@@ -147,6 +147,9 @@ func (n *Node) flushAndUnlock() {
 	}
 	n.mutex.Unlock()
 
+	if len(output.Messages) > 0 {
+		n.mesh.Flush()
+	}
 	if output.StatusChanged {
 		n.changed.Broadcast()
 	}

@@ -3,7 +3,7 @@ package mesh
 import (
 	"context"
 	"log/slog"
-	"net"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,15 +16,11 @@ import (
 const (
 	dialTimeout            = 3 * time.Second
 	minBackoff, maxBackoff = 20 * time.Millisecond, 500 * time.Millisecond
-	// A ping precedes a write at most once per pingInterval, and must be answered within pingTimeout.
-	pingInterval = 2 * time.Second
-	pingTimeout  = 3 * time.Second
 	// maxQueuedBytes is the queue size from which messages are dropped.
 	maxQueuedBytes = 32 << 20
-	// writeChunkBytes is the size from which encoded messages are written without adding more.
-	writeChunkBytes = 256 << 10
-	// frameLengthBytes is the fixed width of the uvarint that precedes a message.
-	frameLengthBytes = 4
+	// maxInlineBytes is the largest queue that flush writes itself. Larger ones
+	// are worth the wake-up of the links' goroutines, which write in parallel.
+	maxInlineBytes = 32 << 10
 )
 
 // link is one outgoing connection with its queue.
@@ -32,6 +28,8 @@ type link struct {
 	config              *Config
 	name                string
 	queued, peerStarted chan struct{}
+	// established is nil while there is no connection.
+	established atomic.Pointer[connection]
 
 	mutex       sync.Mutex
 	address     string
@@ -41,34 +39,63 @@ type link struct {
 
 func (l *link) enqueue(address string, message wire.Message) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if l.queuedBytes < maxQueuedBytes {
 		l.address, l.queue, l.queuedBytes = address, append(l.queue, message), l.queuedBytes+message.EstimateBytes()
 	}
-	l.mutex.Unlock()
-	notify.Signal(l.queued)
 }
 
-// takeQueue returns the queued messages, and reuses the array of spare.
-func (l *link) takeQueue(spare []wire.Message) []wire.Message {
+// takeQueue returns the queued messages unless they exceed maxBytes. It reuses the array of spare.
+func (l *link) takeQueue(spare []wire.Message, maxBytes int) (messages []wire.Message, isTaken bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	messages := l.queue
-	l.queue, l.queuedBytes = spare[:0], 0
-	return messages
+	if l.queuedBytes > maxBytes {
+		return spare[:0], false
+	}
+	messages, l.queue, l.queuedBytes = l.queue, spare[:0], 0
+	return messages, true
+}
+
+// flush writes the queue, or leaves to run whatever would have to wait.
+func (l *link) flush() {
+	if !l.writeInline() {
+		notify.Signal(l.queued)
+	}
+}
+
+func (l *link) writeInline() (isComplete bool) {
+	c := l.established.Load()
+	if c == nil || !c.writeMutex.TryLock() {
+		return false
+	}
+	defer c.writeMutex.Unlock()
+	if !c.canWriteInline() {
+		return false
+	}
+	c.messages, isComplete = l.takeQueue(c.messages, maxInlineBytes)
+	defer clear(c.messages)
+	for remaining := c.messages; len(remaining) > 0; {
+		var err error
+		if remaining, err = c.writeChunk(remaining); err != nil {
+			_ = c.Close() // This ends sendUntilClosed.
+			return false
+		}
+	}
+	return isComplete && c.canWriteInline()
 }
 
 func (l *link) run(ctx context.Context) {
 	for backoff := time.Duration(0); notify.WaitForSignal(ctx, l.queued); {
 		if conn, refused := l.dial(ctx); conn != nil {
 			connectedAt := time.Now()
-			l.sendUntilClosed(ctx, conn)
+			l.sendUntilClosed(ctx, newConnection(conn))
 			if time.Since(connectedAt) > maxBackoff {
 				backoff = 0
 			}
 			// Dialing again at once tells a dead process from a lost connection.
 			notify.Signal(l.queued)
 		} else {
-			l.takeQueue(nil)
+			l.takeQueue(nil, math.MaxInt)
 			if refused {
 				l.config.OnRefusal(l.name)
 			}
@@ -96,63 +123,29 @@ func (l *link) dial(ctx context.Context) (conn *transport.Conn, refused bool) {
 	return conn, false
 }
 
-func (l *link) sendUntilClosed(ctx context.Context, conn net.Conn) {
+func (l *link) sendUntilClosed(ctx context.Context, c *connection) {
 	ctx, cancel := context.WithCancel(ctx)
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
 	defer cancel()
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-
-	var awaitsPong atomic.Bool
+	context.AfterFunc(ctx, func() { _ = c.Close() })
 	monitor.Go(func() {
 		defer cancel()
-		for pong := make([]byte, 1); ; awaitsPong.Store(false) {
-			if _, err := conn.Read(pong); err != nil {
-				return
-			}
-			_ = conn.SetReadDeadline(time.Time{})
-		}
+		c.receivePongs()
 	})
-
-	var messages []wire.Message
-	var buffer []byte
-	var lastPing time.Time
-	for notify.Signal(l.queued); notify.WaitForSignal(ctx, l.queued); clear(messages) {
-		if time.Since(lastPing) >= pingInterval && awaitsPong.CompareAndSwap(false, true) {
-			buffer, lastPing = append(buffer, 0), time.Now()
-			_ = conn.SetReadDeadline(lastPing.Add(pingTimeout))
-		}
-		messages = l.takeQueue(messages)
-		var err error
-		if buffer, err = writeMessages(conn, buffer, messages); err != nil {
+	l.established.Store(c)
+	defer l.established.Store(nil)
+	for notify.Signal(l.queued); notify.WaitForSignal(ctx, l.queued); {
+		if l.writeQueue(c) != nil {
 			return
 		}
 	}
 }
 
-// writeMessages writes buffer and then messages, and returns an empty buffer for reuse.
-func writeMessages(conn net.Conn, buffer []byte, messages []wire.Message) ([]byte, error) {
-	for len(buffer) > 0 || len(messages) > 0 {
-		for ; len(messages) > 0 && len(buffer) < writeChunkBytes; messages = messages[1:] {
-			buffer = appendFrame(buffer, &messages[0])
-		}
-		if _, err := conn.Write(buffer); err != nil {
-			return nil, err
-		}
-		if buffer = buffer[:0]; cap(buffer) > 8*writeChunkBytes {
-			buffer = nil
-		}
-	}
-	return buffer, nil
-}
-
-// appendFrame pads the length to frameLengthBytes, so that message is encoded in place.
-func appendFrame(buffer []byte, message *wire.Message) []byte {
-	start := len(buffer)
-	buffer = wire.AppendMessage(append(buffer, 0x80, 0x80, 0x80, 0), message)
-	length := len(buffer) - start - frameLengthBytes
-	for index := range frameLengthBytes {
-		buffer[start+index] |= byte(length>>(7*index)) & 0x7f
-	}
-	return buffer
+func (l *link) writeQueue(c *connection) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.messages, _ = l.takeQueue(c.messages, math.MaxInt)
+	defer clear(c.messages)
+	return c.writeAndFlush(c.messages)
 }

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,6 +51,8 @@ type Mesh struct {
 
 	mutex sync.Mutex
 	links map[linkKey]*link
+	// unflushed has the links that Send has used since their last flush.
+	unflushed []*link
 }
 
 type linkKey struct {
@@ -85,7 +88,8 @@ func (m *Mesh) setLinks(links map[linkKey]*link) {
 	m.links = links
 }
 
-// Send queues message for the node called name, or drops it. It never blocks.
+// Send queues message for the node called name, or drops it. It makes no system
+// call, so the caller may hold a lock that orders its messages. Flush must follow.
 func (m *Mesh) Send(name, address string, message wire.Message) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -93,12 +97,39 @@ func (m *Mesh) Send(name, address string, message wire.Message) {
 		return
 	}
 	key := linkKey{name: name, bulk: message.IsBulk()}
-	if m.links[key] == nil {
-		target := &link{config: &m.config, name: name, queued: make(chan struct{}, 1), peerStarted: make(chan struct{}, 1)}
+	target := m.links[key]
+	if target == nil {
+		target = m.startLink(name)
 		m.links[key] = target
-		m.senders.Go(func() { target.run(m.ctx) })
 	}
-	m.links[key].enqueue(address, message)
+	target.enqueue(address, message)
+	if !slices.Contains(m.unflushed, target) {
+		m.unflushed = append(m.unflushed, target)
+	}
+}
+
+func (m *Mesh) startLink(name string) *link {
+	started := &link{config: &m.config, name: name, queued: make(chan struct{}, 1), peerStarted: make(chan struct{}, 1)}
+	m.senders.Go(func() { started.run(m.ctx) })
+	return started
+}
+
+// Flush sends the queued messages. It writes small ones on the caller's goroutine, and never blocks.
+func (m *Mesh) Flush() {
+	for target := m.takeUnflushed(); target != nil; target = m.takeUnflushed() {
+		target.flush()
+	}
+}
+
+func (m *Mesh) takeUnflushed() *link {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.unflushed) == 0 {
+		return nil
+	}
+	target := m.unflushed[0]
+	m.unflushed = slices.Delete(m.unflushed, 0, 1)
+	return target
 }
 
 // endBackoff lets the links to a peer that has just connected dial at once.

@@ -1,0 +1,96 @@
+package mesh
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+const (
+	// A ping precedes a write at most once per pingInterval, and must be answered within pingTimeout.
+	pingInterval = 2 * time.Second
+	pingTimeout  = 3 * time.Second
+	// writeChunkBytes is the size from which encoded messages are written without adding more.
+	writeChunkBytes = 256 << 10
+	// frameLengthBytes is the fixed width of the uvarint that precedes a message.
+	frameLengthBytes = 4
+)
+
+// connection is the sending end of an established link.
+type connection struct {
+	*transport.Conn
+	awaitsPong atomic.Bool
+
+	// writeMutex is held from taking messages off the link's queue until they are
+	// written, which keeps their order. It guards the fields below.
+	writeMutex sync.Mutex
+	messages   []wire.Message
+	buffer     []byte
+	lastPing   time.Time
+}
+
+func newConnection(conn *transport.Conn) *connection {
+	if conn.Socket != nil {
+		conn.Socket.EnableOverflow()
+	}
+	return &connection{Conn: conn}
+}
+
+// receivePongs returns when the connection has failed or a ping has timed out.
+func (c *connection) receivePongs() {
+	for pong := make([]byte, 1); ; c.awaitsPong.Store(false) {
+		if _, err := c.Read(pong); err != nil {
+			return
+		}
+		_ = c.SetReadDeadline(time.Time{})
+	}
+}
+
+// canWriteInline reports whether writeChunk returns without waiting, and the kernel has all earlier bytes.
+func (c *connection) canWriteInline() bool { return c.Socket != nil && !c.Socket.HasOverflow() }
+
+// writeChunk makes one write of the leading messages and returns the others.
+func (c *connection) writeChunk(messages []wire.Message) ([]wire.Message, error) {
+	buffer := c.buffer[:0]
+	if time.Since(c.lastPing) >= pingInterval && c.awaitsPong.CompareAndSwap(false, true) {
+		buffer, c.lastPing = append(buffer, 0), time.Now()
+		_ = c.SetReadDeadline(c.lastPing.Add(pingTimeout))
+	}
+	for ; len(messages) > 0 && len(buffer) < writeChunkBytes; messages = messages[1:] {
+		buffer = appendFrame(buffer, &messages[0])
+	}
+	if cap(buffer) <= 8*writeChunkBytes {
+		c.buffer = buffer
+	}
+	_, err := c.Write(buffer)
+	return messages, err
+}
+
+// writeAndFlush waits until the kernel has accepted all earlier bytes and messages.
+func (c *connection) writeAndFlush(messages []wire.Message) (err error) {
+	for {
+		if c.Socket != nil && c.Socket.HasOverflow() {
+			err = c.Socket.Flush()
+		}
+		if err != nil || len(messages) == 0 {
+			return err
+		}
+		if messages, err = c.writeChunk(messages); err != nil {
+			return err
+		}
+	}
+}
+
+// appendFrame pads the length to frameLengthBytes, so that message is encoded in place.
+func appendFrame(buffer []byte, message *wire.Message) []byte {
+	start := len(buffer)
+	buffer = wire.AppendMessage(append(buffer, 0x80, 0x80, 0x80, 0), message)
+	length := len(buffer) - start - frameLengthBytes
+	for index := range frameLengthBytes {
+		buffer[start+index] |= byte(length>>(7*index)) & 0x7f
+	}
+	return buffer
+}
