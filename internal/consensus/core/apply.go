@@ -12,6 +12,9 @@ import (
 // maxApplyBytes bounds the entries of one TaskApply, whose proposals are answered together at its end.
 const maxApplyBytes = pipelinedBytes
 
+// applyInterval separates the tasks of a follower for whose entries no request waits.
+const applyInterval = 8 * time.Millisecond
+
 // TaskKind names the method of the state machine that a Task calls.
 type TaskKind int
 
@@ -83,10 +86,19 @@ func (c *Core) selectTask() TaskKind {
 		return TaskNone
 	case c.isCheckpointDue():
 		return TaskCheckpoint
-	case a.appliedIndex < c.log.scannedIndex:
+	case a.appliedIndex < c.log.scannedIndex && !c.canDeferApply():
 		return TaskApply
 	}
 	return TaskNone
+}
+
+// canDeferApply lets a follower apply small entries together, because waking the
+// state machine costs more than applying one. It needs no timer: the log has an
+// uncommitted entry, whose commit causes another step.
+func (c *Core) canDeferApply() bool {
+	isAwaited := c.isLeader() || !c.canServe() || c.proposals.admittedCount > 0 || len(c.reads.groups) > 0
+	return !isAwaited && c.log.scannedIndex < c.log.lastIndex() && c.now-c.applier.startedAt < applyInterval &&
+		c.log.countBytes(c.applier.appliedIndex, c.log.scannedIndex) < maxApplyBytes/2
 }
 
 // TakeTask returns the state machine's next task.
