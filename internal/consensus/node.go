@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 	"github.com/kolvana/realmlog/internal/consensus/mesh"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // timerSlack is how much too early the timer may stay set, so that most steps do not reset it.
@@ -21,10 +23,11 @@ const timerSlack = 20 * time.Millisecond
 
 // Node is one member of a realm. Its methods are safe for concurrent use.
 //
-// There is no event loop. Whichever goroutine has an input takes the mutex, steps
-// the Core and hands the output to the goroutines that can block: one per peer
-// connection, one for the WAL and one for the state machine. Nothing waits while
-// it holds the mutex, so heartbeats never wait for a disk or a socket.
+// There is no event loop, because waking a thread costs more than a step.
+// Whichever goroutine has an input takes the mutex and steps the Core. Then it
+// writes the small messages and starts the WAL write, neither of which waits.
+// Work that can block goes to other goroutines: one per peer connection, one for
+// the WAL and one for the state machine. So heartbeats never wait for a disk or a socket.
 type Node struct {
 	config  Config
 	disk    *disk.Disk
@@ -32,8 +35,15 @@ type Node struct {
 	started time.Time
 	changed notify.Broadcaster
 
-	writeSignal, taskSignal, maintenanceSignal chan struct{}
-	failure                                    chan error
+	// asyncWriter is nil unless the system has io_uring.
+	asyncWriter atomic.Pointer[vfs.AsyncWriter]
+	// startedWrites counts a record from takeWrite until it is finished or in blockingWrites.
+	startedWrites sync.WaitGroup
+	// blockingWrites is never full, because the Core has one record in flight.
+	blockingWrites chan *wire.Record
+
+	taskSignal, maintenanceSignal chan struct{}
+	failure                       chan error
 
 	mutex sync.Mutex
 	core  *core.Core
@@ -53,7 +63,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, core: protocol, disk: storage, started: time.Now(), timer: time.NewTimer(0),
-		writeSignal: make(chan struct{}, 1), taskSignal: make(chan struct{}, 1), maintenanceSignal: make(chan struct{}, 1),
+		blockingWrites: make(chan *wire.Record, 1), taskSignal: make(chan struct{}, 1), maintenanceSignal: make(chan struct{}, 1),
 		failure: make(chan error, 1), cancelInstall: func() {},
 	}
 	n.mesh = mesh.New(mesh.Config{
@@ -77,13 +87,14 @@ func (n *Node) Run(ctx context.Context) error {
 			return nil
 		})
 	}
+	closeWriter := n.enableAsyncWrites()
 	n.mesh.Start()
 	defer n.mesh.Close()
 	startWorker(n.runTimer)
 	startWorker(n.runWriter)
 	startWorker(n.runMaintenance)
 	startWorker(func(ctx context.Context) error { return n.runMachine(ctx, startWorker) })
-	return errors.Join(group.Wait(), n.disk.Close())
+	return errors.Join(group.Wait(), closeWriter(), n.disk.Close())
 }
 
 // runTimer also ends all pending requests at shutdown, even if another worker is blocked.
@@ -129,9 +140,7 @@ func (n *Node) flushAndUnlock() {
 		n.mesh.Send(envelope.To, envelope.Address, envelope.Message)
 	}
 	clear(output.Messages)
-	if output.HasWrite {
-		notify.Signal(n.writeSignal)
-	}
+	record := n.takeWrite()
 	if output.HasTask {
 		notify.Signal(n.taskSignal)
 	}
@@ -142,13 +151,16 @@ func (n *Node) flushAndUnlock() {
 		n.timerDeadline = deadline
 		n.timer.Reset(output.TimerDelay)
 	}
-	if output.Err != nil && len(n.failure) == 0 {
-		n.failure <- output.Err
+	if output.Err != nil {
+		n.reportFailure(output.Err)
 	}
 	n.mutex.Unlock()
 
 	if len(output.Messages) > 0 {
 		n.mesh.Flush()
+	}
+	if record != nil {
+		n.startWrite(record)
 	}
 	if output.StatusChanged {
 		n.changed.Broadcast()
@@ -157,6 +169,14 @@ func (n *Node) flushAndUnlock() {
 		for _, proposal := range failure.Proposals {
 			proposal.Fail(failure.Err)
 		}
+	}
+}
+
+// reportFailure ends Run with err, unless an earlier failure does.
+func (n *Node) reportFailure(err error) {
+	select {
+	case n.failure <- err:
+	default:
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/internal/consensus/core"
-	"github.com/kolvana/realmlog/internal/consensus/wire"
 	"github.com/kolvana/realmlog/internal/notify"
 )
 
@@ -16,38 +15,6 @@ import (
 const diskFullRetryInterval = 250 * time.Millisecond
 
 func isDiskFull(err error) bool { return errors.Is(err, syscall.ENOSPC) }
-
-func (n *Node) runWriter(ctx context.Context) error {
-	for notify.WaitForSignal(ctx, n.writeSignal) {
-		var record *wire.Record
-		n.step(func() { record = n.core.TakeWrite() })
-		for record != nil {
-			if err := n.writeRecord(ctx, record); err != nil {
-				return err
-			}
-			n.step(func() {
-				n.core.FinishWrite()
-				record = n.core.TakeWrite()
-			})
-			if n.disk.NeedsMaintenance() {
-				notify.Signal(n.maintenanceSignal)
-			}
-		}
-	}
-	return nil
-}
-
-func (n *Node) writeRecord(ctx context.Context, record *wire.Record) error {
-	for {
-		if err := n.disk.Write(record); !isDiskFull(err) {
-			return err
-		}
-		n.step(n.core.ReportDiskFull)
-		if err := notify.Sleep(ctx, diskFullRetryInterval); err != nil {
-			return err
-		}
-	}
-}
 
 func (n *Node) runMaintenance(ctx context.Context) error {
 	for notify.WaitForSignal(ctx, n.maintenanceSignal) {

@@ -181,11 +181,24 @@ func checkFold(stored *wire.Record) error {
 // Write makes record durable with one write and one sync. After syscall.ENOSPC
 // it may be repeated. Any other error is permanent, and the process must end.
 func (d *Disk) Write(record *wire.Record) error {
+	sequence, err := d.log.Write(d.encodeRecord(record))
+	return d.finishWrite(record, sequence, err)
+}
+
+// StartWrite is Write without blocking, as wal.Log.StartWrite describes.
+func (d *Disk) StartWrite(writer wal.AsyncWriter, record *wire.Record, done func(error)) {
+	d.log.StartWrite(writer, d.encodeRecord(record), func(sequence wal.Sequence, err error) { done(d.finishWrite(record, sequence, err)) })
+}
+
+func (d *Disk) encodeRecord(record *wire.Record) []byte {
 	data := wire.AppendRecord(d.buffer[:0], record)
 	if cap(data) <= maxRetainedBuffer {
 		d.buffer = data
 	}
-	sequence, err := d.log.Write(data)
+	return data
+}
+
+func (d *Disk) finishWrite(record *wire.Record, sequence wal.Sequence, err error) error {
 	if err != nil {
 		return fmt.Errorf("write the Raft WAL: %w", err)
 	}

@@ -82,7 +82,8 @@ func DecodeMembers(data []byte) (members []Member, err error) {
 	return members, err
 }
 
-func estimateEntryBytes(entries []*raftpb.Entry) (total int) {
+// EstimateEntryBytes returns the approximate length of the encoding of entries.
+func EstimateEntryBytes(entries []*raftpb.Entry) (total int) {
 	const entryHeaderBytes = 8
 	for _, entry := range entries {
 		total += entryHeaderBytes + len(entry.GetData())
@@ -92,7 +93,7 @@ func estimateEntryBytes(entries []*raftpb.Entry) (total int) {
 
 // appendEntries appends entries, whose indexes must be consecutive.
 func appendEntries(buffer []byte, entries []*raftpb.Entry) []byte {
-	buffer = binary.AppendUvarint(slices.Grow(buffer, estimateEntryBytes(entries)), uint64(len(entries)))
+	buffer = binary.AppendUvarint(slices.Grow(buffer, EstimateEntryBytes(entries)), uint64(len(entries)))
 	if len(entries) > 0 {
 		buffer = binary.AppendUvarint(buffer, entries[0].GetIndex())
 	}

@@ -72,7 +72,7 @@ func (m *Message) IsBulk() bool {
 // EstimateBytes returns the approximate length of the encoding.
 func (m *Message) EstimateBytes() int {
 	const headerBytes = 100
-	total := headerBytes + estimateEntryBytes(m.Raft.GetEntries())
+	total := headerBytes + EstimateEntryBytes(m.Raft.GetEntries())
 	if m.Forward != nil {
 		total += len(m.Forward.Batch)
 	}

@@ -44,7 +44,7 @@ type Log struct {
 	directory string
 	options   Options
 
-	// Only Write and Close use these fields.
+	// Only Write, StartWrite and Close use these fields.
 	offset  int64
 	buffer  []byte
 	failure error
@@ -109,7 +109,35 @@ func (l *Log) Write(record []byte) (Sequence, error) {
 		}
 		return 0, err
 	}
-	if err := l.current.Sync(); err != nil {
+	return l.finishWrite(l.current.Sync())
+}
+
+// AsyncWriter is implemented by vfs.AsyncWriter.
+type AsyncWriter interface {
+	StartWrite(file vfs.File, data []byte, offset int64, done func(error))
+}
+
+// StartWrite is Write without blocking. It passes the outcome to done, perhaps
+// before it returns, and counts as running until then. After vfs.ErrNotSynced,
+// as for a record that needs a new file, the caller passes the record to Write.
+func (l *Log) StartWrite(writer AsyncWriter, record []byte, done func(Sequence, error)) {
+	if l.failure != nil || l.mayBeUnlinked || l.offset+recordHeaderBytes+int64(len(record)) > l.current.size {
+		done(0, vfs.ErrNotSynced)
+		return
+	}
+	l.buffer = encodeRecord(l.buffer, l.current.salt, l.lastSequence+1, record)
+	writer.StartWrite(l.current.File, l.buffer, l.offset, func(err error) {
+		if errors.Is(err, vfs.ErrNotSynced) {
+			done(0, err)
+		} else {
+			done(l.finishWrite(err))
+		}
+	})
+}
+
+// finishWrite records err, the outcome of the sync of l.buffer.
+func (l *Log) finishWrite(err error) (Sequence, error) {
+	if err != nil {
 		// The text alone is kept, so that ENOSPC from a sync does not look retryable.
 		if errors.Is(err, syscall.ENOSPC) {
 			err = errors.New(err.Error())
