@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -62,6 +63,7 @@ func startMesh(t *testing.T) *testMesh {
 
 func (m *testMesh) sendForward(term uint64, byteCount int) {
 	m.Send("peer", "", wire.Message{Forward: &wire.Forward{Term: term, Batch: make([]byte, byteCount)}})
+	m.Flush()
 }
 
 func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
@@ -83,6 +85,7 @@ func TestSilentBulkConnectionDelaysNoOtherMessageAndIsReplaced(t *testing.T) {
 		m.sendForward(1, 0)
 		synctest.Wait()
 		m.Send("peer", "", wire.Message{Control: &wire.Control{}})
+		m.Flush()
 		synctest.Wait()
 		require.Len(t, m.messages, 1)
 		require.NotNil(t, (<-m.messages).Control)
@@ -105,4 +108,45 @@ func TestEndedPeerIsReportedWithoutDelayOrTraffic(t *testing.T) {
 		synctest.Wait()
 		require.Len(t, m.refusals, 1)
 	})
+}
+
+func TestFlushNeverWaitsForAStalledReceiverAndKeepsTheOrder(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	endpoint := &transport.Endpoint{Local: transport.Identity{Realm: "site", Node: "peer"}}
+	go func() { _ = endpoint.Serve(t.Context(), listener) }()
+	receivedTerms := make(chan uint64)
+	m := New(Config{
+		Realm: "site", Network: endpoint, MaxMessageBytes: 4 << 20, OnRefusal: func(string) {},
+		OnMessage: func(_ string, message wire.Message) { receivedTerms <- message.Forward.Term },
+	})
+	m.Start()
+	defer m.Close()
+	var orderMutex sync.Mutex
+	var sentCount uint64
+	batch := make([]byte, maxInlineBytes/4)
+	sendNext := func() {
+		orderMutex.Lock()
+		m.Send("peer", listener.Addr().String(), wire.Message{Forward: &wire.Forward{Term: sentCount, Batch: batch}})
+		sentCount++
+		orderMutex.Unlock()
+		m.Flush()
+	}
+	sendNext()
+	require.Zero(t, <-receivedTerms)
+
+	// The messages exceed the buffers of both sockets, and the receiver takes none until all are sent.
+	const senderCount = 3
+	var senders sync.WaitGroup
+	for range senderCount {
+		senders.Go(func() {
+			for range maxQueuedBytes / 2 / len(batch) / senderCount {
+				sendNext()
+			}
+		})
+	}
+	senders.Wait()
+	for expected := uint64(1); expected < sentCount; expected++ {
+		require.Equal(t, expected, <-receivedTerms)
+	}
 }

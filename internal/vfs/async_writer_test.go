@@ -1,0 +1,89 @@
+package vfs
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// openAsyncWriter returns a function that starts a write and waits for its outcome.
+func openAsyncWriter(t *testing.T) func(File, []byte, int64) error {
+	writer, err := OpenAsyncWriter()
+	if err != nil {
+		t.Skipf("io_uring is unavailable: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, writer.Close()) })
+	return func(file File, data []byte, offset int64) error {
+		outcome := make(chan error, 1)
+		writer.StartWrite(file, data, offset, func(err error) { outcome <- err })
+		return <-outcome
+	}
+}
+
+func createOSFile(t *testing.T, fs *OS) (file File, path string) {
+	path = filepath.Join(t.TempDir(), "file")
+	file, err := fs.Create(path)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	return file, path
+}
+
+func TestAsyncWritesReachTheirOffsets(t *testing.T) {
+	writeAndSync, fs := openAsyncWriter(t), &OS{}
+	file, path := createOSFile(t, fs)
+	var expected []byte
+	for index, size := range []int{1, 400, 4096, 1 << 20, 7, 70_000, 3, 512, 9} {
+		data := bytes.Repeat([]byte{byte(index + 1)}, size)
+		require.NoError(t, writeAndSync(file, data, int64(len(expected))))
+		expected = append(expected, data...)
+	}
+	content, err := ReadFile(fs, path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, content))
+}
+
+func TestFailedOrShortAsyncWriteIsNotReportedAsDurable(t *testing.T) {
+	writeAndSync := openAsyncWriter(t)
+	// A file that cannot grow accepts the pages before its end and refuses the others.
+	const size = 2 << 20
+	descriptor, err := unix.MemfdCreate("fixed-size", unix.MFD_ALLOW_SEALING)
+	require.NoError(t, err)
+	file := &osFile{File: os.NewFile(uintptr(descriptor), "fixed-size"), fs: &OS{}}
+	defer file.File.Close()
+	require.NoError(t, file.Truncate(size))
+	_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_GROW)
+	require.NoError(t, err)
+
+	for range 5 {
+		require.ErrorIs(t, writeAndSync(file, make([]byte, 100), size), ErrNotSynced)
+		require.ErrorIs(t, writeAndSync(file, make([]byte, 100), size-50), ErrNotSynced)
+		require.NoError(t, writeAndSync(file, make([]byte, 100), 0))
+	}
+}
+
+func TestFailedAsyncSyncIsNotRetryable(t *testing.T) {
+	writeAndSync := openAsyncWriter(t)
+	// The null device accepts a write and refuses a sync.
+	device, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer device.Close()
+	err = writeAndSync(&osFile{File: device, fs: &OS{}}, []byte{1}, 0)
+	require.ErrorIs(t, err, syscall.EINVAL)
+	require.NotErrorIs(t, err, ErrNotSynced)
+}
+
+func TestSyncDelayAppliesToAsyncWrites(t *testing.T) {
+	const delay = 30 * time.Millisecond
+	writeAndSync, fs := openAsyncWriter(t), &OS{}
+	file, _ := createOSFile(t, fs)
+	fs.SetSyncDelay(delay)
+	start := time.Now()
+	require.NoError(t, writeAndSync(file, []byte{1}, 0))
+	require.GreaterOrEqual(t, time.Since(start), delay)
+}
