@@ -181,3 +181,28 @@ func TestOpenRefusesInvalidMembers(t *testing.T) {
 	_, err = consensus.Open(config)
 	require.ErrorContains(t, err, "twice")
 }
+
+func TestRealmOnRealDisksKeepsCommandsOfEverySizeAcrossARestart(t *testing.T) {
+	realm := foundTestRealm(t, 3, func(config *consensus.Config) { config.FS, config.Directory = &vfs.OS{}, t.TempDir() })
+	for _, size := range []int{1, 100_000, 100_000, 100_000, 2, 2 << 20, 3, 4} {
+		realm[size%3].commit(t, make([]byte, size))
+	}
+	expected := realm.requireEqualDigests(t)
+	for _, node := range realm {
+		node.stop()
+		require.NoError(t, node.runErr)
+	}
+	realm.start(t)
+	require.Equal(t, expected, realm.requireEqualDigests(t))
+}
+
+func TestFollowersApplyTheEndOfABurstWithoutARequest(t *testing.T) {
+	realm := foundTestRealm(t, 3, nil)
+	leader := realm.waitForLeader(t)
+	for index := range 20 {
+		leader.commit(t, []byte{byte(index)})
+	}
+	for _, follower := range realm.excludeNode(leader) {
+		waitUntil(t, "the follower has applied every command", func() bool { return follower.machine.readDigest() == leader.machine.readDigest() })
+	}
+}

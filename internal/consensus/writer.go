@@ -48,7 +48,7 @@ func (n *Node) startWrite(record *wire.Record) {
 		switch {
 		case err == nil:
 			n.finishWrite()
-		case errors.Is(err, vfs.ErrNotSynced):
+		case errors.Is(err, vfs.ErrIncompleteWrite):
 			n.blockingWrites <- record
 		default:
 			n.reportFailure(err)
@@ -57,7 +57,7 @@ func (n *Node) startWrite(record *wire.Record) {
 	if writer := n.asyncWriter.Load(); writer != nil && wire.EstimateEntryBytes(record.Entries) <= maxInlineRecordBytes {
 		n.disk.StartWrite(writer, record, done)
 	} else {
-		done(vfs.ErrNotSynced)
+		done(vfs.ErrIncompleteWrite)
 	}
 }
 

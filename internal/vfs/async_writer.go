@@ -7,13 +7,15 @@ import (
 	"sync/atomic"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-// ErrNotSynced means that an AsyncWriter has not attempted the sync. The caller
-// repeats the write with WriteAt, which reports the cause if there is one, and Sync.
-var ErrNotSynced = errors.New("the asynchronous write did not reach its sync")
+// ErrIncompleteWrite means that an AsyncWriter has not written all data. The caller
+// repeats the whole write with WriteAt, which reports the cause if there is one, and Sync.
+var ErrIncompleteWrite = errors.New("the asynchronous write is incomplete")
 
-// AsyncWriter runs one write and its fdatasync at a time on a kernel thread, through io_uring.
+// AsyncWriter runs one durable write at a time on a kernel thread, through io_uring.
 //
 // A blocking sync needs a goroutine of its own, and keeps the Go runtime's monitor
 // thread polling for as long as it lasts. Here any goroutine starts the write
@@ -22,8 +24,6 @@ type AsyncWriter struct {
 	ring     *ring
 	receiver sync.WaitGroup
 	current  atomic.Pointer[asyncWrite]
-	// isDisabled is true once the kernel has refused a submission, as it may without memory.
-	isDisabled atomic.Bool
 }
 
 type asyncWrite struct {
@@ -40,49 +40,41 @@ func OpenAsyncWriter() (*AsyncWriter, error) {
 		return nil, err
 	}
 	w := &AsyncWriter{ring: opened}
-	w.receiver.Go(func() { opened.receiveCompletions(w.finishWrite) })
+	w.receiver.Go(func() { opened.receiveResults(w.finishWrite) })
 	return w, nil
 }
 
 // StartWrite writes data to file at offset and syncs it, without blocking. It
-// passes the outcome to done, perhaps before it returns: nil, ErrNotSynced or the
-// error of the sync. Until then, file must stay open, data must not change, and no other write may start.
+// passes the outcome to done, perhaps before it returns: nil, ErrIncompleteWrite or a
+// permanent failure. Until then, file must stay open, data must not change, and no other write may start.
 func (w *AsyncWriter) StartWrite(file File, data []byte, offset int64, done func(error)) {
 	target, isOSFile := file.(*osFile)
-	if !isOSFile || w.isDisabled.Load() {
-		done(ErrNotSynced)
+	if !isOSFile {
+		done(ErrIncompleteWrite)
 		return
 	}
-	descriptor := int32(target.Fd())
-	w.current.Store(&asyncWrite{file: target, data: data, done: done})
-	// These flags give the pair one completion: that of a failed or short write, or else that of the sync.
-	acceptedCount := w.ring.submit([ringCapacity]submission{{
-		opcode: opcodeWrite, userData: opcodeWrite, flags: flagAsync | flagLink | flagSkipSuccess, descriptor: descriptor,
+	// A linked fdatasync in place of RWF_DSYNC would wake the submitting thread once more.
+	entry := submission{
+		opcode: opcodeWrite, flags: flagAsync, operationFlags: unix.RWF_DSYNC, descriptor: int32(target.Fd()),
 		offset: uint64(offset), address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(data)))), length: uint32(len(data)),
-	}, {
-		opcode: opcodeSync, userData: opcodeSync, flags: flagAsync, descriptor: descriptor, operationFlags: syncDataOnly,
-	}})
-	switch acceptedCount {
-	case 0:
-		w.isDisabled.Store(true)
-		done(ErrNotSynced)
-	case 1:
-		// The write runs without its sync and may never report its end, so data can never be reused.
-		w.isDisabled.Store(true)
-		w.finishWrite(completion{userData: opcodeSync, result: -int32(syscall.ENOMEM)})
+	}
+	w.current.Store(&asyncWrite{file: target, data: data, done: done})
+	if !w.ring.submit(entry) {
+		done(ErrIncompleteWrite)
 	}
 }
 
-func (w *AsyncWriter) finishWrite(outcome completion) {
-	switch write, errno := w.current.Swap(nil), syscall.Errno(-outcome.result); {
-	case write == nil:
-	case outcome.userData == opcodeWrite || errno == syscall.ECANCELED:
-		write.done(ErrNotSynced)
-	case errno != 0:
-		write.done(&fs.PathError{Op: "fdatasync", Path: write.file.Name(), Err: errno})
-	default:
+// finishWrite receives the count of durable bytes, or a negated error number.
+func (w *AsyncWriter) finishWrite(result int) {
+	switch write, errno := w.current.Swap(nil), syscall.Errno(-result); {
+	case result == len(write.data):
 		write.file.fs.waitSyncDelay()
 		write.done(nil)
+	case result >= 0, errno == syscall.ENOSPC, errno == syscall.ECANCELED, errno == syscall.EINTR, errno == syscall.EAGAIN, errno == syscall.EOPNOTSUPP:
+		// Writing all data again makes its pages dirty again, so the next sync cannot skip them.
+		write.done(ErrIncompleteWrite)
+	default:
+		write.done(&fs.PathError{Op: "write and sync", Path: write.file.Name(), Err: errno})
 	}
 }
 

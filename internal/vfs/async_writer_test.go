@@ -48,34 +48,40 @@ func TestAsyncWritesReachTheirOffsets(t *testing.T) {
 	require.True(t, bytes.Equal(expected, content))
 }
 
-func TestFailedOrShortAsyncWriteIsNotReportedAsDurable(t *testing.T) {
+func TestShortAsyncWriteIsNotReportedAsDurable(t *testing.T) {
 	writeAndSync := openAsyncWriter(t)
 	// A file that cannot grow accepts the pages before its end and refuses the others.
 	const size = 2 << 20
 	descriptor, err := unix.MemfdCreate("fixed-size", unix.MFD_ALLOW_SEALING)
 	require.NoError(t, err)
 	file := &osFile{File: os.NewFile(uintptr(descriptor), "fixed-size"), fs: &OS{}}
-	defer file.File.Close()
+	defer file.Close()
 	require.NoError(t, file.Truncate(size))
 	_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_GROW)
 	require.NoError(t, err)
 
 	for range 5 {
-		require.ErrorIs(t, writeAndSync(file, make([]byte, 100), size), ErrNotSynced)
-		require.ErrorIs(t, writeAndSync(file, make([]byte, 100), size-50), ErrNotSynced)
+		require.ErrorIs(t, writeAndSync(file, make([]byte, 100), size-50), ErrIncompleteWrite)
 		require.NoError(t, writeAndSync(file, make([]byte, 100), 0))
 	}
 }
 
-func TestFailedAsyncSyncIsNotRetryable(t *testing.T) {
-	writeAndSync := openAsyncWriter(t)
-	// The null device accepts a write and refuses a sync.
-	device, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+func TestOtherErrorsOfAsyncWritesArePermanent(t *testing.T) {
+	writeAndSync, fs := openAsyncWriter(t), &OS{}
+	_, path := createOSFile(t, fs)
+	readOnly, err := os.Open(path)
+	require.NoError(t, err)
+	defer readOnly.Close()
+	err = writeAndSync(&osFile{File: readOnly, fs: fs}, []byte{1}, 0)
+	require.ErrorIs(t, err, syscall.EBADF)
+	require.NotErrorIs(t, err, ErrIncompleteWrite)
+}
+
+func TestAsyncWriteWithoutSpaceIsRetryable(t *testing.T) {
+	device, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer device.Close()
-	err = writeAndSync(&osFile{File: device, fs: &OS{}}, []byte{1}, 0)
-	require.ErrorIs(t, err, syscall.EINVAL)
-	require.NotErrorIs(t, err, ErrNotSynced)
+	require.ErrorIs(t, openAsyncWriter(t)(&osFile{File: device, fs: &OS{}}, []byte{1}, 0), ErrIncompleteWrite)
 }
 
 func TestSyncDelayAppliesToAsyncWrites(t *testing.T) {

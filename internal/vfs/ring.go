@@ -13,21 +13,13 @@ import (
 
 // Constants of io_uring(7).
 const (
-	opcodeSync  = 3
 	opcodeWrite = 23
-
-	flagLink        = 1 << 2
-	flagAsync       = 1 << 4
-	flagSkipSuccess = 1 << 6
-	syncDataOnly    = 1
-
-	// featureSkipSuccess came with Linux 5.17, after all other features that are used.
-	featureSkipSuccess = 1 << 11
-	submissionsOffset  = 0x10000000
+	flagAsync   = 1 << 4
+	// featureNativeWorkers came with Linux 5.12. The kernel's workers are then
+	// threads of the process, so no write outlasts the lock of the data directory.
+	featureNativeWorkers = 1 << 9
+	submissionsOffset    = 0x10000000
 )
-
-// ringCapacity is the count of submissions that one call of submit passes.
-const ringCapacity = 2
 
 // ringParameters is struct io_uring_params.
 type ringParameters struct {
@@ -48,19 +40,18 @@ type submission struct {
 	descriptor             int32
 	offset, address        uint64
 	length, operationFlags uint32
-	userData               uint64
-	_                      [3]uint64
+	_                      [4]uint64
 }
 
 // completion is struct io_uring_cqe.
 type completion struct {
-	_        structs.HostLayout
-	userData uint64
-	result   int32
-	_        uint32
+	_      structs.HostLayout
+	_      uint64
+	result int32
+	_      uint32
 }
 
-// ring is an io_uring instance for one submitter and one waiter at a time.
+// ring is an io_uring instance with room for one submission.
 type ring struct {
 	file                *os.File
 	raw                 syscall.RawConn
@@ -71,7 +62,7 @@ type ring struct {
 
 func openRing() (*ring, error) {
 	r := &ring{}
-	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, ringCapacity, uintptr(unsafe.Pointer(&r.parameters)), 0)
+	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&r.parameters)), 0)
 	if errno != 0 {
 		return nil, os.NewSyscallError("io_uring_setup", errno)
 	}
@@ -92,8 +83,8 @@ func openRing() (*ring, error) {
 
 func (r *ring) mapQueues() (err error) {
 	p := &r.parameters
-	if p.features&featureSkipSuccess == 0 {
-		return errors.New("io_uring is older than that of Linux 5.17")
+	if p.features&featureNativeWorkers == 0 {
+		return errors.New("io_uring is older than that of Linux 5.12")
 	}
 	mapRegion := func(offset int64, size uint32) ([]byte, error) {
 		return unix.Mmap(int(r.descriptor), offset, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
@@ -101,9 +92,6 @@ func (r *ring) mapQueues() (err error) {
 	queueBytes := max(p.submissionOffsets.array+4*p.submissionCount, p.completionOffsets.array+uint32(unsafe.Sizeof(completion{}))*p.completionCount)
 	if r.queues, err = mapRegion(0, queueBytes); err != nil {
 		return err
-	}
-	for index := range p.submissionCount {
-		r.locateWord(p.submissionOffsets.array + 4*index).Store(index)
 	}
 	r.submissions, err = mapRegion(submissionsOffset, uint32(unsafe.Sizeof(submission{}))*p.submissionCount)
 	return err
@@ -122,20 +110,17 @@ func (r *ring) locateWord(offset uint32) *atomic.Uint32 {
 	return (*atomic.Uint32)(unsafe.Pointer(&r.queues[offset]))
 }
 
-// submit returns how many of entries the kernel has accepted. Unless that is all,
-// it must not be called again. The system call is raw, so entries must have flagAsync.
-func (r *ring) submit(entries [ringCapacity]submission) (acceptedCount int) {
-	*(*[ringCapacity]submission)(unsafe.Pointer(&r.submissions[0])) = entries
-	r.locateWord(r.parameters.submissionOffsets.tail).Add(ringCapacity)
-	count, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, r.descriptor, ringCapacity, 0, 0, 0, 0)
-	if errno != 0 {
-		return 0
-	}
-	return int(count)
+// submit reports whether the kernel has accepted entry. The system call is raw, so entry must have flagAsync.
+func (r *ring) submit(entry submission) (isAccepted bool) {
+	*(*submission)(unsafe.Pointer(&r.submissions[0])) = entry
+	offsets := &r.parameters.submissionOffsets
+	r.locateWord(offsets.tail).Store(r.locateWord(offsets.head).Load() + 1)
+	count, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, r.descriptor, 1, 0, 0, 0, 0)
+	return errno == 0 && count == 1
 }
 
-// receiveCompletions passes each completion to handle until r.file is closed.
-func (r *ring) receiveCompletions(handle func(completion)) {
+// receiveResults passes the result of each completion to handle until r.file is closed.
+func (r *ring) receiveResults(handle func(result int)) {
 	offsets := &r.parameters.completionOffsets
 	head, tail := r.locateWord(offsets.head), r.locateWord(offsets.tail)
 	completions := unsafe.Slice((*completion)(unsafe.Pointer(&r.queues[offsets.array])), r.parameters.completionCount)
@@ -143,6 +128,6 @@ func (r *ring) receiveCompletions(handle func(completion)) {
 	for r.raw.Read(hasCompletion) == nil {
 		next := completions[head.Load()%r.parameters.completionCount]
 		head.Add(1)
-		handle(next)
+		handle(int(next.result))
 	}
 }

@@ -118,16 +118,16 @@ type AsyncWriter interface {
 }
 
 // StartWrite is Write without blocking. It passes the outcome to done, perhaps
-// before it returns, and counts as running until then. After vfs.ErrNotSynced,
+// before it returns, and counts as running until then. After vfs.ErrIncompleteWrite,
 // as for a record that needs a new file, the caller passes the record to Write.
 func (l *Log) StartWrite(writer AsyncWriter, record []byte, done func(Sequence, error)) {
 	if l.failure != nil || l.mayBeUnlinked || l.offset+recordHeaderBytes+int64(len(record)) > l.current.size {
-		done(0, vfs.ErrNotSynced)
+		done(0, vfs.ErrIncompleteWrite)
 		return
 	}
 	l.buffer = encodeRecord(l.buffer, l.current.salt, l.lastSequence+1, record)
 	writer.StartWrite(l.current.File, l.buffer, l.offset, func(err error) {
-		if errors.Is(err, vfs.ErrNotSynced) {
+		if errors.Is(err, vfs.ErrIncompleteWrite) {
 			done(0, err)
 		} else {
 			done(l.finishWrite(err))

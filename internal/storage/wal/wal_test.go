@@ -242,3 +242,48 @@ func BenchmarkWrite(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+// inlineWriter is an AsyncWriter that finishes before it returns. It leaves every third write incomplete.
+type inlineWriter struct{ writeCount int }
+
+func (w *inlineWriter) StartWrite(file vfs.File, data []byte, offset int64, done func(error)) {
+	if w.writeCount++; w.writeCount%3 == 0 {
+		_, _ = file.WriteAt(data[:len(data)/2], offset)
+		done(vfs.ErrIncompleteWrite)
+		return
+	}
+	_, err := file.WriteAt(data, offset)
+	done(errors.Join(err, file.Sync()))
+}
+
+func (w *inlineWriter) writeRecord(log *Log, record []byte) (sequence Sequence, err error) {
+	log.StartWrite(w, record, func(written Sequence, writeErr error) { sequence, err = written, writeErr })
+	if errors.Is(err, vfs.ErrIncompleteWrite) {
+		return log.Write(record)
+	}
+	return sequence, err
+}
+
+func TestAsyncAndBlockingWritesFormOneDurableSequence(t *testing.T) {
+	fs, random, writer := vfs.NewMemory(), rand.New(rand.NewPCG(3, 4)), &inlineWriter{}
+	log, _, _ := openAndVerify(t, fs)
+	for expected := Sequence(1); expected <= 60; expected++ {
+		sequence, err := writer.writeRecord(log, buildRecord(expected))
+		require.NoError(t, err)
+		require.Equal(t, expected, sequence)
+		_, _, last := openAndVerify(t, fs.Crash(random))
+		require.Equal(t, expected, last)
+	}
+	require.Greater(t, writer.writeCount, 30)
+}
+
+func TestFailedAsyncWriteIsPermanent(t *testing.T) {
+	fs, writer := vfs.NewMemory(), &inlineWriter{}
+	log, _, _ := openAndVerify(t, fs)
+	fs.SetHook(func(vfs.Operation, string) error { return syscall.EIO })
+	_, err := writer.writeRecord(log, buildRecord(1))
+	require.ErrorIs(t, err, syscall.EIO)
+	fs.SetHook(nil)
+	_, err = writer.writeRecord(log, buildRecord(1))
+	require.ErrorIs(t, err, syscall.EIO)
+}
