@@ -312,8 +312,8 @@ func (r *modelRun) compareStreamList(t *rapid.T) {
 
 func TestReplayFromAFuturePositionContinuesAfterAnEmptyPage(t *testing.T) {
 	node := machinetest.NewRealm(t, ownRealm, 1)
-	request := api.ReadEventsRequest{Realm: ownRealm, After: 4, FoundingID: new(api.CurrentFounding)}
-	for _, expectedCount := range []int{0, 0, 1} {
+	request := api.ReadEventsRequest{Realm: ownRealm, After: 5, FoundingID: new(api.CurrentFounding)}
+	for _, expectedCount := range []int{0, 0, 0, 1} {
 		node.AppendEvents("later", 1)
 		page, err := node.View().ReadEvents(request)
 		require.NoError(t, err)
