@@ -12,7 +12,8 @@ import (
 )
 
 // maxInlineRecordBytes is the largest WAL record that the goroutine of a step encodes itself.
-const maxInlineRecordBytes = 1 << 20
+// Larger records occur under a load at which the runtime's threads are awake anyway.
+const maxInlineRecordBytes = 64 << 10
 
 // enableAsyncWrites lets later writes bypass runWriter if the system allows it.
 // Call closeWriter after the Core has stopped.

@@ -19,6 +19,7 @@ import (
 	"github.com/kolvana/realmlog/internal/server/kurrentapi"
 	"github.com/kolvana/realmlog/internal/server/metrics"
 	"github.com/kolvana/realmlog/internal/server/service"
+	"github.com/kolvana/realmlog/internal/socket"
 )
 
 const (
@@ -40,7 +41,7 @@ func (n *node) serveGRPC(ctx context.Context) error {
 	server := grpcapi.NewServer(grpcapi.Config{Backend: n.backend, Builds: n.builds, Maintenance: n.maintenance}, options...)
 	kurrentapi.Register(server, n.backend, n.config.Realm)
 	context.AfterFunc(ctx, server.Stop)
-	return server.Serve(n.readBudget.WrapListener(n.listeners.grpc))
+	return server.Serve(n.readBudget.WrapListener(socket.WrapListener(n.listeners.grpc)))
 }
 
 func (n *node) serveHTTP(ctx context.Context) error {

@@ -2,10 +2,9 @@ package readbudget
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/kolvana/realmlog/internal/socket"
 )
 
 // WrapListener returns a listener whose connections charge their reads to b.
@@ -21,15 +20,15 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if tcp, isTCP := accepted.(*net.TCPConn); isTCP {
+	if tcp, isTCP := accepted.(syscall.Conn); isTCP {
 		limitUnsentBytes(tcp)
 	}
-	return &connection{Conn: socket.Wrap(accepted), budget: l.budget}, nil
+	return &connection{Conn: accepted, budget: l.budget}, nil
 }
 
 // limitUnsentBytes keeps the kernel from buffering several MiB for a stalled client.
 // It does not limit the bytes in flight. It fails only for a socket that is already closed.
-func limitUnsentBytes(tcp *net.TCPConn) {
+func limitUnsentBytes(tcp syscall.Conn) {
 	const maxUnsentBytes = 128 << 10
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
@@ -53,7 +52,7 @@ func (c *connection) Close() error {
 
 // CloseWrite lets net/http deliver a refusal to a client that is still sending.
 func (c *connection) CloseWrite() error {
-	if tcp, isTCP := c.Conn.(*socket.Conn); isTCP {
+	if tcp, isTCP := c.Conn.(*net.TCPConn); isTCP {
 		return tcp.CloseWrite()
 	}
 	return nil

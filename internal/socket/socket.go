@@ -5,6 +5,10 @@
 // 20 µs until the process is idle again. This costs more than handling a small
 // message. A read or write of a non-blocking socket cannot block, so Conn makes
 // it as a raw system call. It still waits in the runtime's network poller.
+//
+// The monitor thread also polls the network and preempts goroutines, and it sleeps
+// until the next timer or ordinary system call. So a goroutine that reads a Conn must
+// pass long computations to another one. The server of net/http does not, and must not use it.
 package socket
 
 import (
@@ -24,7 +28,6 @@ const maxCallBytes = 256 << 10
 // Conn is a net.TCPConn whose Read and Write make raw system calls.
 type Conn struct {
 	net.Conn
-	tcp            *net.TCPConn
 	raw            syscall.RawConn
 	reader, writer transfer
 	overflow       overflow
@@ -40,9 +43,19 @@ func Wrap(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	c := &Conn{Conn: tcp, tcp: tcp, raw: raw}
+	c := &Conn{Conn: tcp, raw: raw}
 	c.reader.attempt, c.writer.attempt = c.reader.attemptRead, c.writer.attemptWrite
 	return c
+}
+
+// WrapListener returns a listener that applies Wrap to each connection of inner.
+func WrapListener(inner net.Listener) net.Listener { return listener{inner} }
+
+type listener struct{ net.Listener }
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return Wrap(conn), err
 }
 
 // Dial opens a TCP connection to address.
@@ -71,8 +84,8 @@ func (c *Conn) Write(data []byte) (int, error) {
 	return c.writer.run(c.raw.Write, data)
 }
 
-// CloseWrite shuts down the sending direction.
-func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }
+// SyscallConn implements syscall.Conn.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
 
 // transfer is the state of one Read or Write. It is reused, because a closure per call would allocate.
 type transfer struct {
@@ -136,7 +149,7 @@ func makeRawCall(number, descriptor uintptr, data []byte, flags uintptr) (int, s
 	}
 }
 
-// newCallError has the type by which net/http recognizes a lost connection.
+// newCallError returns an error of the same type as net.TCPConn does.
 func newCallError(operation string, errno syscall.Errno) error {
 	return &net.OpError{Op: operation, Net: "tcp", Err: errno}
 }

@@ -21,10 +21,10 @@ func connectPair(t *testing.T) (client, server *Conn) {
 	defer listener.Close()
 	dialed, err := Dial(t.Context(), listener.Addr().String())
 	require.NoError(t, err)
-	accepted, err := listener.Accept()
+	accepted, err := WrapListener(listener).Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
-	return dialed.(*Conn), Wrap(accepted).(*Conn)
+	return dialed.(*Conn), accepted.(*Conn)
 }
 
 func TestConnFollowsTheContractOfNetConn(t *testing.T) {
@@ -79,7 +79,7 @@ func TestFlushEndsAtDeadlineAndAtClose(t *testing.T) {
 
 func TestResetFailsReadsAndWrites(t *testing.T) {
 	client, server := connectPair(t)
-	require.NoError(t, server.tcp.SetLinger(0))
+	require.NoError(t, server.Conn.(*net.TCPConn).SetLinger(0))
 	require.NoError(t, server.Close())
 	_, err := client.Read(make([]byte, 1))
 	require.ErrorIs(t, err, syscall.ECONNRESET)
