@@ -17,6 +17,11 @@ func (emptySource) End() api.Position { return 0 }
 
 func (emptySource) MarkAt(api.Position) (event.Mark, error) { return event.Mark{}, nil }
 
+func (emptySource) FindBlockEnd(position api.Position) (api.Position, error) {
+	const blockEvents = 512
+	return (position + blockEvents - 1) / blockEvents * blockEvents, nil
+}
+
 func (emptySource) VisitEntries(api.Position, func([]index.Entry)) error {
 	return errors.ErrUnsupported
 }
@@ -53,7 +58,18 @@ func (r *runIndex) insertHashes(first api.Position, hashes []uint64) error {
 	return nil
 }
 
-func (r *runIndex) findHash(hash uint64) ([]api.Position, error) { return r.index.FindID(hash) }
+// findHash returns one position for each candidate block: the one with hash, or else the last.
+func (r *runIndex) findHash(hash uint64) (positions []api.Position, err error) {
+	ranges, err := r.index.FindID(hash)
+	for _, candidate := range ranges {
+		position := candidate.First
+		for position < candidate.Last && computeHash(position) != hash {
+			position++
+		}
+		positions = append(positions, position)
+	}
+	return positions, err
+}
 
 func (r *runIndex) close() error {
 	r.cancel()

@@ -13,3 +13,6 @@ const (
 func ComputeCacheShare() float64 {
 	return min(float64(max(debug.SetMemoryLimit(-1), MinHeapBytes))/fullSizeHeapBytes, 1)
 }
+
+// ComputeFilterBytes returns the budget of the index filters, which lie outside the Go heap: half of the heap limit.
+func ComputeFilterBytes() int64 { return max(debug.SetMemoryLimit(-1), MinHeapBytes) / 2 }

@@ -108,6 +108,18 @@ func measureReads(b *testing.B, log *Log) {
 	measureRange("range_absent_prefix", RangeRequest{Filter: api.Filter{StreamPrefix: "site-01/build/"}})
 	measureRange("range_rare_type", RangeRequest{Filter: api.Filter{Types: []string{"Alarm"}}})
 	measureRange("poll_prefix", RangeRequest{First: end - 9, Filter: api.Filter{StreamPrefix: "site-01/build/"}})
+	b.Run("find_event", func(b *testing.B) {
+		events := make([]api.Event, 2000)
+		for eventIndex := range events {
+			_, err := log.ReadSparse([]api.Position{1 + api.Position(random.IntN(int(end)/2))}, events[eventIndex:])
+			require.NoError(b, err)
+		}
+		for b.Loop() {
+			event := drawItem(random, events)
+			_, found, err := log.FindEvent(event.Stream, event.ID)
+			require.True(b, found, err)
+		}
+	})
 	for _, sensor := range []string{"sensor-000000", "sensor-000200"} {
 		b.Run("stream_"+sensor, func(b *testing.B) {
 			eventCount, from := 0, api.Version(0)

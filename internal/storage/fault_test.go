@@ -171,7 +171,7 @@ func TestLostOrForeignIndexFilesAreRebuilt(t *testing.T) {
 func TestOpenRefusesNewerIndexFormat(t *testing.T) {
 	f := newFlushedFixture(t, 8, 10)
 	paths := f.listIndexFiles()
-	f.rewriteFile(paths[1], func([]byte) []byte { return codec.EncodeEnvelope(2, make([]byte, indexPageBytes-5)) })
+	f.rewriteFile(paths[1], func([]byte) []byte { return codec.EncodeEnvelope(3, make([]byte, indexPageBytes-5)) })
 	_, err := Open(f.fs, logDirectory, f.options)
 	require.ErrorIs(t, err, codec.ErrNewerFormat)
 	require.Equal(t, paths, f.listIndexFiles())

@@ -31,6 +31,7 @@ func FuzzLogMatchesModel(f *testing.F) {
 			if seed&8 != 0 {
 				options := &f.resourceOptions.Index
 				options.HeadCacheBytes, options.PageCacheBytes, options.MaxOpenFiles, options.MemtableBytes = 1024, 8192, 2, 30_000
+				options.FilterBytes = 500
 			}
 		})
 		for range 40 {

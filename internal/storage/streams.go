@@ -7,6 +7,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/storage/index"
 )
 
 // Head returns the head of stream as of position limit.
@@ -18,20 +19,34 @@ func (l *Log) Head(stream string, limit api.Position) (Head, error) {
 func (l *Log) FindEvent(stream, id string) (api.Event, bool, error) {
 	l.resolveLimit(l.End())
 	id = api.CanonicalEventID(id)
-	positions, err := l.index.FindID(l.source.hashID(stream, id))
-	if err == nil && len(positions) > 0 {
-		positions, err = l.filterPositions(positions, eventlog.Headers|eventlog.IDs, func(block *eventlog.Block, row int) bool {
-			return block.Stream(row) == stream && api.CanonicalEventID(block.ID(row)) == id
-		})
+	ranges, err := l.index.FindID(l.source.hashID(stream, id))
+	var position api.Position
+	for ; err == nil && position == 0 && len(ranges) > 0; ranges = ranges[1:] {
+		position, err = l.scanForID(ranges[0], stream, id)
 	}
-	if err != nil || len(positions) == 0 {
+	if err != nil || position == 0 {
 		return api.Event{}, false, err
 	}
-	block, err := l.ReadBlock(positions[0], eventlog.AllColumns)
+	block, err := l.ReadBlock(position, eventlog.AllColumns)
 	if err != nil {
 		return api.Event{}, false, err
 	}
-	return block.Event(int(positions[0] - block.First())), true, nil
+	return block.Event(int(position - block.First())), true, nil
+}
+
+// scanForID returns the position in remaining of the event of stream that has canonicalID, or 0.
+func (l *Log) scanForID(remaining index.IDRange, stream, canonicalID string) (position api.Position, err error) {
+	for err == nil && position == 0 && remaining.First <= remaining.Last {
+		err = l.VisitBlock(remaining.First, eventlog.Headers|eventlog.IDs, func(block *eventlog.Block) {
+			for ; position == 0 && remaining.First <= min(remaining.Last, block.Last()); remaining.First++ {
+				row := int(remaining.First - block.First())
+				if block.Stream(row) == stream && api.CanonicalEventID(block.ID(row)) == canonicalID {
+					position = remaining.First
+				}
+			}
+		})
+	}
+	return position, err
 }
 
 // ReadStream returns a page of a stream as of position limit. It ignores the

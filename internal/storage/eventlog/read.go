@@ -50,6 +50,17 @@ func (l *Log) findBlock(current *state, position api.Position) (*Block, extent, 
 	return &Block{}, extents[0], nil
 }
 
+// FindBlockEnd returns the last position of the sealed block or the tail that holds position. It reads no block.
+func (l *Log) FindBlockEnd(position api.Position) (api.Position, error) {
+	l.layoutMutex.RLock()
+	defer l.layoutMutex.RUnlock()
+	block, location, err := l.findBlock(l.state.Load(), position)
+	if err != nil {
+		return 0, err
+	}
+	return max(block.Last(), location.Last), nil
+}
+
 func (l *Log) decodeExtent(current *state, location extent, block *Block, columns Columns, selected *selection) error {
 	return l.useHeader(current, location, func(header Header) error {
 		return l.recordDamage(header.Range(), header.decodeSelected(block, columns, selected))

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"math/rand/v2"
@@ -24,12 +25,17 @@ import (
 var mirrorCount = flag.Int("mirrors", 40, "count of indexes in BenchmarkMirrors")
 
 // countingSource is a log without content, so that a benchmark measures the index alone.
-type countingSource struct{ end api.Position }
+type countingSource struct{ end, blockEvents api.Position }
 
 func (s *countingSource) End() api.Position { return s.end }
 
 func (*countingSource) MarkAt(position api.Position) (event.Mark, error) {
 	return event.Mark{Position: position}, nil
+}
+
+func (s *countingSource) FindBlockEnd(position api.Position) (api.Position, error) {
+	blockEvents := cmp.Or(s.blockEvents, 512)
+	return (position + blockEvents - 1) / blockEvents * blockEvents, nil
 }
 
 func (*countingSource) VisitEntries(api.Position, func([]Entry)) error { return errNotIndexed }

@@ -1,6 +1,9 @@
 package index
 
-import "math/bits"
+import (
+	"math/bits"
+	"os"
+)
 
 const (
 	// filterBitsPerKey gives about 1% false positives. See journal/event-id-index.md.
@@ -13,8 +16,11 @@ const (
 
 // filter is a split-block Bloom filter: a key sets one bit in each word of one
 // 64-byte block. The block number rises with the hash, so adding sorted hashes
-// writes memory sequentially, and adjacent blocks can be combined.
+// writes memory sequentially, and adjacent blocks can be combined. The zero
+// filter is not resident, and excludes no key.
 type filter struct{ region[uint64] }
+
+func (f *filter) isResident() bool { return len(f.items) > 0 }
 
 // probe is a hash with its bit pattern, computed once for all filters.
 type probe struct {
@@ -51,7 +57,12 @@ func countIDFilterBlocks(eventCount int) int {
 }
 
 func newFilter(blockCount int) filter {
-	return filter{allocateRegion[uint64](blockCount * filterBlockWords)}
+	result := filter{allocateRegion[uint64](blockCount * filterBlockWords)}
+	// A page that is read before it is written, as in add, faults twice.
+	for wordIndex := 0; wordIndex < len(result.items); wordIndex += os.Getpagesize() / 8 {
+		result.items[wordIndex] = 0
+	}
+	return result
 }
 
 // maxShrinkFactor is the largest factor by which shrink reduces a filter.
@@ -72,15 +83,27 @@ func (f *filter) selectBlock(hash uint64) *[filterBlockWords]uint64 {
 	return (*[filterBlockWords]uint64)(f.items[f.selectOffset(hash):])
 }
 
-func (f *filter) add(hash uint64) {
-	block, pattern := f.selectBlock(hash), computePattern(hash)
-	for wordIndex := range block {
-		block[wordIndex] |= 1 << (pattern & 63)
-		pattern >>= 8
+// add ignores the bits of each hash that are not in mask.
+func (f *filter) add(hashes []uint64, mask uint64) {
+	for _, hash := range hashes {
+		block, pattern := f.selectBlock(hash&mask), computePattern(hash&mask)
+		block[0] |= 1 << (pattern & 63)
+		block[1] |= 1 << (pattern >> 8 & 63)
+		block[2] |= 1 << (pattern >> 16 & 63)
+		block[3] |= 1 << (pattern >> 24 & 63)
+		block[4] |= 1 << (pattern >> 32 & 63)
+		block[5] |= 1 << (pattern >> 40 & 63)
+		block[6] |= 1 << (pattern >> 48 & 63)
+		block[7] |= 1 << (pattern >> 56 & 63)
 	}
 }
 
+func (f *filter) addIDEntries(entries []uint64) { f.add(entries, ^uint64(idOffsetMask)) }
+
 func (f *filter) mayContain(p *probe) bool {
+	if !f.isResident() {
+		return true
+	}
 	b, m := f.selectBlock(p.hash), &p.masks
 	return m[0]&^b[0]|m[1]&^b[1]|m[2]&^b[2]|m[3]&^b[3]|m[4]&^b[4]|m[5]&^b[5]|m[6]&^b[6]|m[7]&^b[7] == 0
 }

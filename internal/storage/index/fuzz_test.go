@@ -15,6 +15,7 @@ import (
 
 func FuzzFooter(f *testing.F) {
 	f.Add((&footer{extent: extent{5, 900}, treePageCount: 3, streamCount: 7, commonPrefix: "r/"}).encode()[5:50])
+	f.Add((&footer{extent: extent{5, 900}, treePageCount: 3, streamFilterBlocks: 1, blockCount: 2, idPageCount: 2}).encode()[5:50])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		decoded, err := decodeFooter(codec.EncodeEnvelope(runFormatVersion, payload))
 		if err != nil {
@@ -69,8 +70,10 @@ func exerciseRun(t *testing.T, x *Index, r *run) {
 		checkResult(r.findHead(stream, 500))
 		checkResult(nil, r.readPositions(stream, 0, make([]api.Position, 900)))
 		checkResult(r.listStreams(listQuery{after: stream, count: 300, limit: 700}))
-		hash := hashName(stream) &^ idOffsetMask
-		checkResult(r.locateID(hash).appendMatches(nil, hash))
+		for _, id := range []string{"0", "603", "1499"} {
+			hash := HashID(stream, id) &^ idOffsetMask
+			checkResult(r.locateID(hash).appendMatches(nil, hash))
+		}
 		for _, backward := range []bool{false, true} {
 			checkResult(r.findCandidates(Query{
 				First: r.first, Last: r.last, Backward: backward, StreamPrefix: stream, Types: []string{"T1"}, MaxPositions: 400, MaxStreams: 400,

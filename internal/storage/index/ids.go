@@ -2,7 +2,6 @@ package index
 
 import (
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -10,12 +9,14 @@ import (
 	"github.com/kolvana/realmlog/api"
 )
 
-// An ID entry is one word: the high 38 bits of the ID's hash, then the
-// one-based offset of the event in its span. It is never 0.
+// An ID entry is one word: the high 38 bits of the ID's hash, then the location of
+// the event. In a memtable, that is its one-based offset, so the entry is never 0.
+// In a run, it is the index of its block in the run's block table.
 const (
-	idOffsetBits = 26
+	idHashBits   = 38
+	idOffsetBits = 64 - idHashBits
 	idOffsetMask = 1<<idOffsetBits - 1
-	// maxRunEvents also bounds the duration of a merge and the memory for its new filter.
+	// maxRunEvents bounds a memtable and a run with an ID filter, and the blocks and the streams of any run.
 	maxRunEvents = 3 << (idOffsetBits - 2)
 )
 
@@ -27,7 +28,11 @@ func HashID(stream, canonicalID string) uint64 {
 	return xxh3.HashStringSeed(canonicalID, hashName(stream))
 }
 
-// appendIfMatch appends the position of entry, which belongs to a span that starts at first, if it has hash.
+// IDRange is an inclusive range of positions, usually within one block of the
+// log, in which an event may have a given ID.
+type IDRange struct{ First, Last api.Position }
+
+// appendIfMatch appends the position of entry, which belongs to a memtable that starts at first, if it has hash.
 func appendIfMatch(positions []api.Position, entry, hash uint64, first api.Position) []api.Position {
 	if entry&^idOffsetMask == hash {
 		return append(positions, first+api.Position(entry&idOffsetMask)-1)
@@ -55,19 +60,22 @@ func (r *run) locateID(hash uint64) idPageRange {
 // idPagePool holds buffers for ID pages, which are read at random and therefore not cached.
 var idPagePool = sync.Pool{New: func() any { return new([pageBytes]byte) }}
 
-func (p idPageRange) appendMatches(positions []api.Position, hash uint64) ([]api.Position, error) {
-	buffer := idPagePool.Get().(*[pageBytes]byte)
-	defer idPagePool.Put(buffer)
-	page := buffer[:]
+func (p idPageRange) appendMatches(ranges []IDRange, hash uint64) ([]IDRange, error) {
+	page := idPagePool.Get().(*[pageBytes]byte)
+	defer idPagePool.Put(page)
+	var blockIndexes []int
 	for pageIndex := p.first; pageIndex < p.end; pageIndex++ {
-		if err := p.run.readPages(page, p.run.treePageCount+pageIndex); err != nil {
+		if err := p.run.readPages(page[:], p.run.findSection(idSection)+pageIndex); err != nil {
 			return nil, p.run.wrapError(err)
 		}
-		count := min(wordsPerPage, p.run.countEvents()-pageIndex*wordsPerPage)
-		wordIndex := sort.Search(count, func(wordIndex int) bool { return decodeWord(page, wordIndex) >= hash })
-		for ; wordIndex < count && decodeWord(page, wordIndex) <= hash|idOffsetMask; wordIndex++ {
-			positions = appendIfMatch(positions, decodeWord(page, wordIndex), hash, p.run.first)
-		}
+		blockIndexes = p.run.computeIDLayout().appendBlockIndexes(blockIndexes, page, hash)
 	}
-	return positions, nil
+	for _, blockIndex := range slices.Compact(blockIndexes) {
+		block, err := p.run.readBlockRange(blockIndex)
+		if err != nil {
+			return nil, p.run.wrapError(err)
+		}
+		ranges = append(ranges, block)
+	}
+	return ranges, nil
 }

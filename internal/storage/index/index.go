@@ -33,6 +33,8 @@ type Entry struct {
 type Source interface {
 	End() api.Position
 	MarkAt(position api.Position) (event.Mark, error)
+	// FindBlockEnd returns the last position of the block that holds position.
+	FindBlockEnd(position api.Position) (api.Position, error)
 	// VisitEntries calls visit once, with the entries of one or more consecutive
 	// events from first on. They are valid only during the call.
 	VisitEntries(first api.Position, visit func([]Entry)) error

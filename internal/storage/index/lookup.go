@@ -42,7 +42,7 @@ func (x *Index) LookUp(lookups []Lookup) {
 	for index := range lookups {
 		lookup := &lookups[index]
 		lookup.Head, lookup.HasHead = x.heads.getHashed(lookup.Stream, lookup.StreamHash)
-		lookup.IsIDAbsent = isIDAbsent(x.spans, lookup.IDHash&^idOffsetMask)
+		lookup.IsIDAbsent = isIDAbsent(x.spans, lookup)
 	}
 }
 
@@ -51,21 +51,24 @@ func prefetchID(spans []span, hash uint64) {
 	for _, candidate := range spans {
 		switch candidate := candidate.(type) {
 		case *run:
-			memory.Prefetch(candidate.idFilter.selectBlock(hash))
+			if candidate.idFilter.isResident() {
+				memory.Prefetch(candidate.idFilter.selectBlock(hash))
+			}
 		case *memtable:
 			memory.Prefetch(candidate.ids.findFirstSlot(hash))
 		}
 	}
 }
 
-// isIDAbsent reports whether memory alone proves that no span has hash. It requires Index.mutex.
-func isIDAbsent(spans []span, hash uint64) bool {
+// isIDAbsent reports whether memory alone proves that no span has the ID of lookup. It requires Index.mutex.
+func isIDAbsent(spans []span, lookup *Lookup) bool {
+	hash := lookup.IDHash &^ idOffsetMask
 	var p probe
 	p.setHash(hash)
 	for _, candidate := range spans {
 		switch candidate := candidate.(type) {
 		case *run:
-			if candidate.idFilter.mayContain(&p) {
+			if candidate.idFilter.mayContain(&p) && candidate.mayHaveStream(lookup.StreamHash) {
 				return false
 			}
 		case *memtable:
@@ -77,4 +80,11 @@ func isIDAbsent(spans []span, hash uint64) bool {
 		}
 	}
 	return true
+}
+
+// mayHaveStream spares a stream the page reads in unfiltered runs that precede it. It requires Index.mutex.
+func (r *run) mayHaveStream(streamHash uint64) bool {
+	var p probe
+	p.setHash(streamHash)
+	return r.streamFilter.mayContain(&p)
 }

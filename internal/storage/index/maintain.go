@@ -96,7 +96,9 @@ func (x *Index) replaceWithRun(previous []span, content runContent) error {
 func (x *Index) mergeRuns() (bool, error) {
 	end := x.End()
 	maxLag := api.Position(maxUnstableMemtables * x.resources.options.MemtableEvents)
-	inputs := selectMergeInputs(x.snapshotSpans(), max(api.Position(x.stable.Load()), end-min(end, maxLag)))
+	x.mutex.Lock()
+	inputs := selectMergeInputs(x.spans, max(api.Position(x.stable.Load()), end-min(end, maxLag)))
+	x.mutex.Unlock()
 	if inputs == nil {
 		return false, nil
 	}
@@ -171,6 +173,9 @@ func (x *Index) rebuildGap(missing *gap) error {
 		return fmt.Errorf("rebuild index %s from position %d: %w", x.directory, missing.first, err)
 	}
 	x.replaceSpans([]span{missing}, appendGap([]span{rebuilt}, missing.last)...)
+	if _, isRun := rebuilt.(*run); isRun {
+		return x.loadFilters()
+	}
 	x.resources.enforceBudget()
 	return x.applyBackpressure()
 }

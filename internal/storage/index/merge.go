@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"math"
 
 	"github.com/kolvana/realmlog/api"
 )
@@ -12,26 +11,44 @@ const (
 	// input. It bounds how often an event is rewritten.
 	mergeGrowthFactor = 4
 	maxMergeInputs    = 16
+	// maxUnfilteredRunEvents bounds a merge of runs without a resident ID filter. Each
+	// of them costs every lookup a page read, which outweighs a longer rebuild after damage.
+	maxUnfilteredRunEvents = 16 * maxRunEvents
 )
 
 // mergeInputs are adjacent runs in position order.
 type mergeInputs []*run
 
+// mergeSize sums up the inputs of a merge.
+type mergeSize struct {
+	eventCount, largestEvents, streamCount, blockCount int
+	// needsEventLimit is true if an input has no IDs or has a resident ID filter.
+	needsEventLimit bool
+}
+
+// tryAdd adds input and reports whether one run can still hold all inputs.
+func (s *mergeSize) tryAdd(input *run) bool {
+	s.eventCount, s.largestEvents = s.eventCount+input.countEvents(), max(s.largestEvents, input.countEvents())
+	s.streamCount, s.blockCount = s.streamCount+input.streamCount, s.blockCount+input.blockCount
+	if s.needsEventLimit = s.needsEventLimit || !input.hasIDs() || input.idFilter.isResident(); s.needsEventLimit {
+		return s.eventCount <= maxRunEvents
+	}
+	return s.eventCount <= maxUnfilteredRunEvents && max(s.streamCount, s.blockCount) <= maxRunEvents
+}
+
 // selectMergeInputs returns the oldest and then longest sequence of runs up to
-// limit that is worth merging, or nil.
+// limit that is worth merging, or nil. It requires Index.mutex.
 func selectMergeInputs(spans []span, limit api.Position) mergeInputs {
 	var inputs mergeInputs
 	for start := range spans {
 		inputs = inputs[:0]
-		totalEvents, largestEvents, bestCount := 0, 0, 0
+		size, bestCount := mergeSize{}, 0
 		for _, candidate := range spans[start:min(start+maxMergeInputs, len(spans))] {
 			input, isRun := candidate.(*run)
-			if !isRun || input.last > limit || totalEvents+input.countEvents() > maxRunEvents {
+			if !isRun || input.last > limit || !size.tryAdd(input) {
 				break
 			}
-			inputs = append(inputs, input)
-			totalEvents, largestEvents = totalEvents+input.countEvents(), max(largestEvents, input.countEvents())
-			if totalEvents >= mergeGrowthFactor*largestEvents {
+			if inputs = append(inputs, input); size.eventCount >= mergeGrowthFactor*size.largestEvents {
 				bestCount = len(inputs)
 			}
 		}
@@ -79,71 +96,4 @@ func (inputs mergeInputs) writeChunks(writer *runWriter) error {
 		key = append(key[:0], smallest...)
 	}
 	return writer.pages.err
-}
-
-// endOfIDs is greater than every ID entry, because maxRunEvents is less than idOffsetMask.
-const endOfIDs = math.MaxUint64
-
-// idScanner reads the ID entries of a run in order and adds offsetShift to each.
-type idScanner struct {
-	pages               pageScanner
-	offsetShift         uint64
-	page                []byte
-	wordIndex, nextPage int
-	remainingCount      int
-	err                 error
-}
-
-// next returns endOfIDs after the last entry or a failure.
-func (s *idScanner) next() uint64 {
-	if s.remainingCount == 0 {
-		return endOfIDs
-	}
-	if s.page == nil || s.wordIndex == wordsPerPage {
-		if s.page, s.err = s.pages.readPage(s.nextPage); s.err != nil {
-			return endOfIDs
-		}
-		s.wordIndex, s.nextPage = 0, s.nextPage+1
-	}
-	s.wordIndex, s.remainingCount = s.wordIndex+1, s.remainingCount-1
-	return decodeWord(s.page, s.wordIndex-1) + s.offsetShift
-}
-
-func (inputs mergeInputs) writeIDs(writer *runWriter) error {
-	scanners, entries := make([]idScanner, len(inputs)), make([]uint64, len(inputs))
-	for inputIndex, input := range inputs {
-		scanners[inputIndex] = idScanner{
-			pages: pageScanner{run: input}, offsetShift: uint64(input.first - inputs[0].first),
-			nextPage: input.treePageCount, remainingCount: input.countEvents(),
-		}
-		entries[inputIndex] = scanners[inputIndex].next()
-	}
-	for writer.pages.err == nil {
-		inputIndex := findSmallest(entries)
-		if entries[inputIndex] == endOfIDs {
-			break
-		}
-		writer.addID(entries[inputIndex])
-		entries[inputIndex] = scanners[inputIndex].next()
-	}
-	for inputIndex, input := range inputs {
-		if err := scanners[inputIndex].err; err != nil {
-			return input.wrapError(err)
-		}
-	}
-	return writer.pages.err
-}
-
-// findSmallest returns the index of the smallest word. Inlined, its result feeds
-// a load, and the compiler then emits unpredictable branches instead of conditional moves.
-//
-//go:noinline
-func findSmallest(words []uint64) int {
-	smallest, result := words[0], 0
-	for wordIndex, word := range words {
-		if word < smallest {
-			smallest, result = word, wordIndex
-		}
-	}
-	return result
 }

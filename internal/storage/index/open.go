@@ -43,6 +43,9 @@ func Open(filesystem vfs.FS, directory string, source Source, options Options) (
 	}
 	spans, err := x.loadSpans()
 	x.setSpans(appendGap(spans, source.End()))
+	if err == nil {
+		err = x.loadFilters()
+	}
 	for worked := x.indexIDs; worked && err == nil; {
 		var rebuildErr error
 		if worked, rebuildErr = x.rebuildAnyGap(); rebuildErr != nil {
@@ -126,7 +129,7 @@ func (x *Index) loadRun(unverified *gap) (*run, error) {
 		err = fmt.Errorf("%w: the run does not match the log at %s", codec.ErrCorrupt, mark)
 	}
 	if err == nil {
-		err = r.loadResidentSections()
+		err = r.loadFences()
 	}
 	switch {
 	case errors.Is(err, codec.ErrCorrupt):

@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/vfs"
@@ -102,7 +103,7 @@ type pageScanner struct {
 func (s *pageScanner) readPage(pageNumber int) ([]byte, error) {
 	if pageNumber < s.firstPage || (pageNumber-s.firstPage)*pageBytes >= len(s.buffer) {
 		byteCount := min(batchPageCount, s.run.countPages()-pageNumber) * pageBytes
-		s.buffer, s.firstPage = append(s.buffer[:0], make([]byte, byteCount)...), pageNumber
+		s.buffer, s.firstPage = slices.Grow(s.buffer[:0], byteCount)[:byteCount], pageNumber
 		if err := s.run.readPages(s.buffer, pageNumber); err != nil {
 			s.buffer = nil
 			return nil, err
@@ -111,8 +112,9 @@ func (s *pageScanner) readPage(pageNumber int) ([]byte, error) {
 	return s.buffer[(pageNumber-s.firstPage)*pageBytes:][:pageBytes], nil
 }
 
-// readWords fills words with what writeWords wrote from pageNumber on.
-func (s *pageScanner) readWords(words []uint64, pageNumber int) error {
+// readSection fills words with what writeWords wrote to a section.
+func (r *run) readSection(source section, words []uint64) error {
+	s, pageNumber := pageScanner{run: r}, r.findSection(source)
 	for ; len(words) > 0; pageNumber++ {
 		page, err := s.readPage(pageNumber)
 		if err != nil {

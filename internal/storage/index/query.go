@@ -132,20 +132,20 @@ func (x *Index) ReadPositions(stream string, firstVersion api.Version, count int
 	return positions, err
 }
 
-// FindID returns the positions of the events whose Entry.IDHash may be hash.
+// FindID returns ranges that include every event whose Entry.IDHash is hash.
 // The caller confirms them against the stored IDs.
-func (x *Index) FindID(hash uint64) (positions []api.Position, err error) {
+func (x *Index) FindID(hash uint64) (ranges []IDRange, err error) {
 	if !x.indexIDs {
 		return nil, fmt.Errorf("index %s was opened without IndexIDs", x.directory)
 	}
 	err = x.runQuery(func() (err error) {
-		positions, err = x.findID(hash &^ idOffsetMask)
+		ranges, err = x.findID(hash &^ idOffsetMask)
 		return err
 	})
-	return positions, err
+	return ranges, err
 }
 
-func (x *Index) findID(hash uint64) (positions []api.Position, err error) {
+func (x *Index) findID(hash uint64) (ranges []IDRange, err error) {
 	var p probe
 	p.setHash(hash)
 	pageRanges := make([]idPageRange, 0, 2)
@@ -158,16 +158,18 @@ func (x *Index) findID(hash uint64) (positions []api.Position, err error) {
 				pageRanges = append(pageRanges, candidate.locateID(hash))
 			}
 		case *memtable:
-			positions = candidate.appendIDMatches(positions, hash)
+			for _, position := range candidate.appendIDMatches(nil, hash) {
+				ranges = append(ranges, IDRange{First: position, Last: position})
+			}
 		case *gap:
 			err = candidate.makeError()
 		}
 	}
 	x.mutex.Unlock()
 	for ; err == nil && len(pageRanges) > 0; pageRanges = pageRanges[1:] {
-		positions, err = pageRanges[0].appendMatches(positions, hash)
+		ranges, err = pageRanges[0].appendMatches(ranges, hash)
 	}
-	return positions, err
+	return ranges, err
 }
 
 // FindCandidates answers query, whose range must be within the log, for the

@@ -14,6 +14,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/kolvana/realmlog/internal/memory"
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/vfs"
 )
@@ -27,6 +28,9 @@ type ResourceOptions struct {
 	// HeadCacheBytes bounds the cached stream heads of each index with IDs. The
 	// default of 96 MiB holds 2 million streams with names of 25 bytes.
 	HeadCacheBytes int64
+	// FilterBytes bounds the resident filters of each index with IDs, apart from those
+	// of a run that is being written. The default is memory.ComputeFilterBytes, unscaled.
+	FilterBytes int64
 	// MemtableBytes bounds the sum of the memtables that take events. The default is 128 MiB.
 	MemtableBytes int64
 	// MemtableEvents bounds one memtable. The default is 524,288.
@@ -66,6 +70,7 @@ func NewResources(options ResourceOptions) *Resources {
 	options.PageCacheBytes = cmp.Or(options.PageCacheBytes, int64(share*(16<<20)))
 	options.HeadCacheBytes = cmp.Or(options.HeadCacheBytes, int64(share*(96<<20)))
 	options.MemtableBytes = cmp.Or(options.MemtableBytes, int64(share*(128<<20)))
+	options.FilterBytes = cmp.Or(options.FilterBytes, memory.ComputeFilterBytes())
 	options.MemtableEvents = min(cmp.Or(options.MemtableEvents, 1<<19), maxRunEvents)
 	options.MaxOpenFiles = cmp.Or(options.MaxOpenFiles, 128)
 	return &Resources{

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 
 	"github.com/zeebo/xxh3"
@@ -20,8 +21,9 @@ type runContent interface {
 	countMaxStreams() int
 	// writeChunks calls addChunk in order of key and position.
 	writeChunks(writer *runWriter) error
-	// writeIDs calls addID in ascending order.
-	writeIDs(writer *runWriter) error
+	// listBlockEnds returns the block table of the new run, to which the entries of newIDReader refer.
+	listBlockEnds(source Source) ([]uint64, error)
+	newIDReader(blockEnds []uint64) idReader
 }
 
 // runWriter writes the sections of a run file and fills in the run's footer and filters.
@@ -32,8 +34,8 @@ type runWriter struct {
 	// pending is the incomplete last chunk of key.
 	key, value []byte
 	pending    chunk
-	// streamHashes are not yet in the stream filter, and idPage is not yet written.
-	streamHashes, idPage []uint64
+	// streamHashes are not yet in the stream filter.
+	streamHashes []uint64
 }
 
 // addChunk copies its arguments and joins small adjacent chunks of one key.
@@ -79,7 +81,7 @@ func (w *runWriter) recordStream(key []byte) {
 	} else {
 		r.commonPrefix = r.commonPrefix[:countSharedBytes(w.key[1:][:len(r.commonPrefix)], key[1:])]
 	}
-	if r.streamFilter.items != nil {
+	if r.streamFilter.isResident() {
 		if w.streamHashes = append(w.streamHashes, xxh3.Hash(key[1:])); len(w.streamHashes) == prefetchCount {
 			w.addStreamHashes()
 		}
@@ -88,9 +90,7 @@ func (w *runWriter) recordStream(key []byte) {
 
 func (w *runWriter) addStreamHashes() {
 	w.run.streamFilter.prefetchBlocks(w.streamHashes)
-	for _, hash := range w.streamHashes {
-		w.run.streamFilter.add(hash)
-	}
+	w.run.streamFilter.add(w.streamHashes, math.MaxUint64)
 	w.streamHashes = w.streamHashes[:0]
 }
 
@@ -101,22 +101,36 @@ func (w *runWriter) writePendingChunk() {
 	}
 }
 
-func (w *runWriter) addID(entry uint64) {
-	w.run.idFilter.add(entry &^ idOffsetMask)
-	if w.idPage = append(w.idPage, entry); len(w.idPage) == wordsPerPage {
-		w.writeIDPage()
+// writeIDSections writes the block table, the ID pages, the fences and the ID filter.
+func (w *runWriter) writeIDSections(content runContent, source Source) error {
+	blockEnds, err := content.listBlockEnds(source)
+	if err != nil {
+		return err
 	}
+	w.pages.writeWords(blockEnds)
+	r := w.run
+	if r.blockCount = len(blockEnds); r.hasIDFilter() {
+		r.idFilter = newFilter(countIDFilterBlocks(r.countEvents()))
+	}
+	ids := idWriter{idLayout: r.computeIDLayout(), pages: &w.pages}
+	err = visitEntries(content.newIDReader(blockEnds), func(entries []uint64) error {
+		if ids.addEntries(entries); r.idFilter.isResident() {
+			r.idFilter.addIDEntries(entries)
+		}
+		return w.pages.err
+	})
+	if err != nil {
+		return err
+	}
+	ids.finishPage()
+	r.idPageCount, r.fences = len(ids.fences), allocateRegion[uint64](len(ids.fences))
+	copy(r.fences.items, ids.fences)
+	w.pages.writeWords(ids.fences)
+	w.pages.writeWords(r.idFilter.items)
+	return nil
 }
 
-func (w *runWriter) writeIDPage() {
-	if len(w.idPage) > 0 {
-		w.run.fences.items[w.pages.pageCount-w.run.treePageCount] = w.idPage[0]
-		w.pages.writeWords(w.idPage)
-		w.idPage = w.idPage[:0]
-	}
-}
-
-func (w *runWriter) writeSections(content runContent, indexIDs bool) error {
+func (w *runWriter) writeSections(content runContent, source Source, indexIDs bool) error {
 	r := w.run
 	if indexIDs {
 		r.streamFilter = newShrinkableFilter(content.countMaxStreams())
@@ -133,14 +147,10 @@ func (w *runWriter) writeSections(content runContent, indexIDs bool) error {
 	w.addStreamHashes()
 	r.streamFilter.shrink(r.streamCount)
 	r.streamFilterBlocks = len(r.streamFilter.items) / filterBlockWords
-	r.allocateIDSections()
-	if err := content.writeIDs(w); err != nil {
+	if err := w.writeIDSections(content, source); err != nil {
 		return err
 	}
-	w.writeIDPage()
-	for _, section := range r.listResidentSections() {
-		w.pages.writeWords(section.items)
-	}
+	w.pages.writeWords(r.streamFilter.items)
 	return nil
 }
 
@@ -154,7 +164,7 @@ func (x *Index) checkCanceled() error {
 func (x *Index) writeRunFile(file vfs.File, r *run, content runContent) error {
 	writer := runWriter{run: r, pages: pageWriter{file: file, salt: r.computeSalt(), checkCanceled: x.checkCanceled}}
 	writer.tree = treeWriter{pages: &writer.pages, base: r.first}
-	if err := writer.writeSections(content, x.indexIDs); err != nil {
+	if err := writer.writeSections(content, x.source, x.indexIDs); err != nil {
 		return err
 	}
 	if writer.pages.flush(); writer.pages.err != nil {
@@ -211,13 +221,6 @@ func (m *memtable) writeChunks(writer *runWriter) error {
 	for rank, id := range lists.ids {
 		key = append(append(key[:0], typeKind), m.types.lookupName(id)...)
 		writer.addList(key, m.first, lists.selectOffsets(rank), absentHead)
-	}
-	return writer.pages.err
-}
-
-func (m *memtable) writeIDs(writer *runWriter) error {
-	for _, entry := range m.ids.sortWords() {
-		writer.addID(entry)
 	}
 	return writer.pages.err
 }

@@ -112,4 +112,5 @@ func (x *Index) replaceSpans(previous []span, replacements ...span) {
 	}
 	x.mutex.Unlock()
 	visitRuns(unused, (*run).remove)
+	x.evictFilters()
 }

@@ -22,8 +22,8 @@ func TestShrunkFilterKeepsKeysAndFalsePositiveRate(t *testing.T) {
 	hashes := make([]uint64, keyCount)
 	for hashIndex := range hashes {
 		hashes[hashIndex] = random.Uint64() &^ idOffsetMask
-		shrunk.add(hashes[hashIndex])
 	}
+	shrunk.addIDEntries(hashes)
 	shrunk.shrink(keyCount)
 	require.InDelta(t, filterBitsPerKey, float64(64*len(shrunk.items))/keyCount, 0.1)
 	var p probe
