@@ -45,7 +45,7 @@ type Log struct {
 	readConcurrency int
 	readAheadSlots  *semaphore.Weighted
 
-	// writeMutex is held while the event log and the index differ.
+	// writeMutex serializes the writes to the index, and orders them with truncations of the event log.
 	writeMutex sync.Mutex
 }
 
@@ -110,25 +110,48 @@ func (l *Log) AppendBlock(raw []byte, verifyChain bool) error {
 	return l.Log.AppendBlock(raw, verifyChain)
 }
 
+// AppendUnindexed is AppendBlock that leaves the indexing to IndexNextBlock, or
+// to the first query, Append or AppendBlock that needs it. Reads by position and
+// by time need no index. It must not be used with Options.IndexIDs.
+func (l *Log) AppendUnindexed(raw []byte, verifyChain bool) error {
+	return l.Log.AppendBlock(raw, verifyChain)
+}
+
+// CountUnindexed returns the count of events after the end of the index.
+func (l *Log) CountUnindexed() uint64 {
+	end := l.End()
+	return uint64(end - min(end, l.index.End()))
+}
+
+// IndexNextBlock indexes the first block that has unindexed events, and returns their count.
+func (l *Log) IndexNextBlock() (eventCount int) {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	previousEnd := l.index.End()
+	l.index.CatchUpTo(previousEnd + 1)
+	return int(max(l.index.End(), previousEnd) - previousEnd) // Close empties the index.
+}
+
 // Truncate is eventlog.Log.Truncate.
 func (l *Log) Truncate(after api.Position) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
+	defer l.index.CatchUpTo(l.index.End()) // The events remain if the truncation fails.
 	l.index.Truncate(after)
-	defer l.index.CatchUp() // The events remain if the truncation fails.
 	return l.Log.Truncate(after)
 }
 
 // resolveLimit returns the lesser of limit and the end of the log, once the
 // index has reached it. An event is visible in the event log first.
 func (l *Log) resolveLimit(limit api.Position) api.Position {
-	if limit = min(limit, l.End()); limit <= l.index.End() {
-		return limit
+	for {
+		if limit = min(limit, l.End()); limit <= l.index.End() {
+			return limit
+		}
+		if l.IndexNextBlock() == 0 {
+			return min(limit, l.End())
+		}
 	}
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	l.index.CatchUp()
-	return min(limit, l.End())
 }
 
 // SetStable declares that the log is not expected to be truncated below

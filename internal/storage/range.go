@@ -37,9 +37,12 @@ type RangePage struct {
 // ReadRange returns one page of a range.
 func (l *Log) ReadRange(request RangeRequest) (RangePage, error) {
 	query := index.Query{
-		First: max(1, request.First), Last: l.resolveLimit(request.Last), Backward: request.Backward,
+		First: max(1, request.First), Last: min(request.Last, l.End()), Backward: request.Backward,
 		StreamPrefix: request.Filter.StreamPrefix, Types: slices.Compact(slices.Sorted(slices.Values(request.Filter.Types))),
 		MaxPositions: max(1, cmp.Or(request.MaxEvents, api.DefaultPageEvents)),
+	}
+	if query.StreamPrefix != "" || len(query.Types) > 0 {
+		query.Last = l.resolveLimit(query.Last)
 	}
 	page := RangePage{Next: max(query.First, query.Last+1), Done: true}
 	if request.Backward {

@@ -168,8 +168,11 @@ func (x *Index) assignReferences(active *memtable) streamReference {
 
 // CatchUp indexes the events that the log has after End. Events that cannot be
 // read become a gap, so the error surfaces in the queries that need them.
-func (x *Index) CatchUp() {
-	for end := x.source.End(); x.End() < end && !x.closed.Load(); {
+func (x *Index) CatchUp() { x.CatchUpTo(x.source.End()) }
+
+// CatchUpTo is CatchUp that stops after the block that has position last.
+func (x *Index) CatchUpTo(last api.Position) {
+	for end := x.source.End(); x.End() < min(last, end) && !x.closed.Load(); {
 		if err := x.source.VisitEntries(x.End()+1, x.Append); err != nil {
 			x.mutex.Lock()
 			x.invalidateHeads()
