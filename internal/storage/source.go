@@ -6,6 +6,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/storage/index"
+	"github.com/kolvana/realmlog/internal/timeslice"
 )
 
 // indexSource implements index.Source.
@@ -53,7 +54,9 @@ func (s *indexSource) VisitEntries(first api.Position, visit func([]index.Entry)
 			for row := int(first - block.First()); row < block.Len(); row++ {
 				entries = s.appendEntry(entries, block.Stream(row), block.Type(row), block.ID(row), Head{Version: block.Version(row), Sealed: block.Seal(row)})
 			}
-			visit(entries)
+			if visit(entries); len(entries) == block.Len() {
+				timeslice.Yield()
+			}
 			return entries
 		})
 	})

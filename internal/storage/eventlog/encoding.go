@@ -8,6 +8,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/timeslice"
 )
 
 // MaxEncodedBytes bounds the size of one encoded block or fragment.
@@ -129,6 +130,8 @@ func (h Header) verifySealed(known event.Mark) error {
 	if err := h.decodeInto(block, AllColumns); err != nil {
 		return err
 	}
+	timeslice.Yield()
+	defer timeslice.Yield()
 	if !h.IsSealed || !block.isFullAt(block.Len()) || block.isFullAt(block.Len()-1) {
 		return fmt.Errorf("%w: block %v does not end at a block boundary", codec.ErrCorrupt, h.Range())
 	}

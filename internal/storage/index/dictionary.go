@@ -4,6 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"github.com/kolvana/realmlog/internal/timeslice"
+)
+
+// A flush yields after about 100 µs of work: a sort of so many names, or a pass over so many events.
+const (
+	yieldSortCount  = 1 << 10
+	yieldEventCount = 1 << 15
 )
 
 // appendDoubling is append with a growth factor of 2, which leaves a fifth of the garbage for large slices.
@@ -109,7 +117,9 @@ func (d *dictionary) sortFromByte(words []uint64, offset int) {
 		}
 		words[wordIndex] = uint64(binary.BigEndian.Uint32(digits[:]))<<32 | uint64(nameID(word))
 	}
-	slices.Sort(words)
+	if slices.Sort(words); len(words) >= yieldSortCount {
+		timeslice.Yield()
+	}
 	for len(words) > 0 {
 		count := 1
 		for count < len(words) && words[count]>>32 == words[0]>>32 {
@@ -145,6 +155,9 @@ func (d *dictionary) buildPostingLists() postingLists {
 		lists.starts[rank+1] = start
 	}
 	for offset, id := range d.eventNames {
+		if offset%yieldEventCount == 0 {
+			timeslice.Yield()
+		}
 		lists.offsets[cursors[id]] = uint32(offset)
 		cursors[id]++
 	}

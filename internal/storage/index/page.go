@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/timeslice"
 	"github.com/kolvana/realmlog/internal/vfs"
 )
 
@@ -63,6 +64,7 @@ func (w *pageWriter) writePage(payload []byte) int {
 	copy(page, payload)
 	binary.LittleEndian.PutUint32(page[pagePayloadBytes:], computePageChecksum(page, w.salt, w.pageCount))
 	w.pageCount++
+	timeslice.Yield()
 	return w.pageCount - 1
 }
 
