@@ -107,6 +107,9 @@ func (o *Options) hasHQ() bool { return o.HQNodes > 0 || len(o.ExternalHQ) > 0 }
 
 func (o *Options) countNodes() int { return o.Sites*o.Nodes + o.HQNodes }
 
+// Above maxNodesPerCore, the CPU time of waking a second thread matters more than the latency that it saves.
+const maxNodesPerCore = 16
+
 // selectCoreCount returns the GOMAXPROCS of a node of realm. With the Go
 // default, each of many processes would keep threads and caches for every core.
 func (o *Options) selectCoreCount(realm string) int {
@@ -114,6 +117,9 @@ func (o *Options) selectCoreCount(realm string) int {
 	share := min(max(2*hostCores/o.countNodes(), 2), 8)
 	if realm == HQ {
 		return cmp.Or(o.HQNodeCores, max(share, min(hostCores/4, 8)))
+	}
+	if o.countNodes() > maxNodesPerCore*hostCores {
+		share = 1
 	}
 	return cmp.Or(o.NodeCores, share)
 }

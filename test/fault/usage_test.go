@@ -44,17 +44,24 @@ func (u *fleetUsage) String() string {
 	return fmt.Sprintf("%d site nodes: %s; headquarters: %s; test process: %s", u.sites.processCount, &u.sites, &u.headquarters, &u.testProcess)
 }
 
+// mapGroupsByPID has the PID 0, which has no usage, for the nodes that are down.
+func (u *fleetUsage) mapGroupsByPID(local *harness.Fleet) map[int]*groupUsage {
+	groups := map[int]*groupUsage{os.Getpid(): &u.testProcess}
+	for _, node := range local.Nodes() {
+		group := &u.sites
+		if node.Realm == fleet.HQ {
+			group = &u.headquarters
+		}
+		groups[node.PID()] = group
+	}
+	return groups
+}
+
 // measureUsage leaves out the nodes that did not run for the whole interval.
 func measureUsage(ctx context.Context, local *harness.Fleet, interval time.Duration) (*fleetUsage, error) {
 	usage := new(fleetUsage)
-	groupsByPID := map[int]*groupUsage{os.Getpid(): &usage.testProcess}
-	for _, node := range local.Nodes() {
-		if groupsByPID[node.PID()] = &usage.sites; node.Realm == fleet.HQ {
-			groupsByPID[node.PID()] = &usage.headquarters
-		}
-	}
 	start, initial := time.Now(), map[int]bench.Usage{}
-	for pid := range groupsByPID {
+	for pid := range usage.mapGroupsByPID(local) {
 		if before, err := bench.ReadProcessUsage(pid); err == nil {
 			initial[pid] = before
 		}
@@ -63,9 +70,10 @@ func measureUsage(ctx context.Context, local *harness.Fleet, interval time.Durat
 		return nil, err
 	}
 	elapsed := time.Since(start)
-	for pid, before := range initial {
-		if after, err := bench.ReadProcessUsage(pid); err == nil {
-			groupsByPID[pid].addProcess(before, after, elapsed)
+	for pid, group := range usage.mapGroupsByPID(local) {
+		after, err := bench.ReadProcessUsage(pid)
+		if before, found := initial[pid]; found && err == nil {
+			group.addProcess(before, after, elapsed)
 		}
 	}
 	return usage, nil
