@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
@@ -156,6 +157,7 @@ func (f appendFlags) importLines(command *cobra.Command, stream string, expected
 // realmClients sends each append through connectClient for its realm.
 type realmClients struct {
 	command *cobra.Command
+	mutex   sync.Mutex
 	clients map[string]*client.Client
 }
 
@@ -164,6 +166,16 @@ func (r *realmClients) Append(ctx context.Context, appends ...api.StreamAppend) 
 	if !isRealmSelected(r.command) {
 		realm = extractRealm(appends[0].Stream)
 	}
+	connection, err := r.connectRealm(realm)
+	if err != nil {
+		return nil, err
+	}
+	return connection.Append(ctx, appends...)
+}
+
+func (r *realmClients) connectRealm(realm string) (*client.Client, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.clients[realm] == nil {
 		connection, err := connectClient(r.command, realm)
 		if err != nil {
@@ -171,7 +183,7 @@ func (r *realmClients) Append(ctx context.Context, appends ...api.StreamAppend) 
 		}
 		r.clients[realm] = connection
 	}
-	return r.clients[realm].Append(ctx, appends...)
+	return r.clients[realm], nil
 }
 
 func (r *realmClients) close() {

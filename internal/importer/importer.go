@@ -5,11 +5,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/kolvana/realmlog/api"
 )
 
-// Appender is the part of api.Store that an import needs.
+// Appender is the part of api.Store that an import needs. It must be safe for concurrent use.
 type Appender interface {
 	Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error)
 }
@@ -64,21 +65,14 @@ func Import(ctx context.Context, store Appender, input io.Reader, options Option
 	batches, readError := make(chan []record), make(chan error, 1)
 	go func() { readError <- source.sendBatches(ctx, batches) }()
 	sink := &sink{store: store, options: options, summary: Summary{TotalCount: totalCount}}
-	for err == nil {
-		select {
-		case batch := <-batches:
-			err = sink.appendBatch(ctx, batch)
-		case err := <-readError:
-			return sink.summary, err
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-	}
+	err = runBatches(ctx, batches, readError, sink.appendBatch)
 	return sink.summary, err
 }
 
 type sink struct {
-	store   Appender
+	store Appender
+	// mutex guards summary and the calls of OnProgress. ExpectedVersion changes only with one stream, whose batches never overlap.
+	mutex   sync.Mutex
 	options Options
 	summary Summary
 }
@@ -107,6 +101,8 @@ func (s *sink) appendRecords(ctx context.Context, records []record) error {
 	if err != nil {
 		return fmt.Errorf("stopped at line %d: %w", records[0].lineNumber, err)
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for index, result := range results {
 		if result.Duplicate {
 			s.summary.DuplicateCount += len(appends[index].Events)

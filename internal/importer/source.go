@@ -9,7 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/kolvana/realmlog/api"
@@ -23,6 +25,9 @@ const (
 	// A batch ends after either limit, which keeps other writers' appends from waiting behind it.
 	maxBatchEvents = 1_000
 	maxBatchBytes  = 512 << 10
+	// parserCount goroutines share up to maxPendingLines.
+	parserCount     = 8
+	maxPendingLines = 4_000
 )
 
 type record struct {
@@ -92,10 +97,19 @@ func (s *source) sendBatches(ctx context.Context, batches chan<- []record) error
 	return cmp.Or(err, flush())
 }
 
+// pendingLine is a line that is not blank, and the result of parsing it.
+type pendingLine struct {
+	record
+	text       []byte
+	eventIndex int
+	err        error
+}
+
 // readRecords calls visit for each line that is not blank. The parameter mayBlock
-// is true if the next record has not been received yet.
+// is true if the next record may not have been received yet.
 func (s *source) readRecords(visit func(record record, mayBlock bool) error) error {
 	reader := bufio.NewReaderSize(s.input, maxLineBytes)
+	var lines []pendingLine
 	for lineNumber, eventIndex := 1, 0; ; lineNumber++ {
 		line, readError := reader.ReadSlice('\n')
 		if errors.Is(readError, bufio.ErrBufferFull) {
@@ -105,20 +119,43 @@ func (s *source) readRecords(visit func(record record, mayBlock bool) error) err
 			return readError
 		}
 		if line = bytes.TrimSpace(eventjson.TrimByteOrderMark(line)); len(line) > 0 {
-			stream, event, err := s.parseLine(bytes.Clone(line), eventIndex)
-			if err != nil {
-				return fmt.Errorf("line %d: %w", lineNumber, err)
-			}
+			lines = append(lines, pendingLine{record: record{lineNumber: lineNumber}, text: bytes.Clone(line), eventIndex: eventIndex})
 			eventIndex++
-			buffered, _ := reader.Peek(reader.Buffered())
-			if err := visit(record{lineNumber, stream, event}, bytes.IndexByte(bytes.TrimLeft(buffered, " \t\r\n"), '\n') < 0); err != nil {
+		}
+		// Only a read without a buffered line can block or fail.
+		if buffered, _ := reader.Peek(reader.Buffered()); len(lines) == maxPendingLines || bytes.IndexByte(buffered, '\n') < 0 {
+			if err := s.visitLines(lines, visit); err != nil {
 				return err
 			}
+			lines = lines[:0]
 		}
 		if readError != nil {
 			return nil
 		}
 	}
+}
+
+// visitLines parses lines in parallel, and visits them in order up to the first invalid one.
+func (s *source) visitLines(lines []pendingLine, visit func(record record, mayBlock bool) error) error {
+	var parsers sync.WaitGroup
+	for part := range slices.Chunk(lines, len(lines)/parserCount+1) {
+		parsers.Go(func() {
+			for index := range part {
+				line := &part[index]
+				line.stream, line.event, line.err = s.parseLine(line.text, line.eventIndex)
+			}
+		})
+	}
+	parsers.Wait()
+	for index, line := range lines {
+		if line.err != nil {
+			return fmt.Errorf("line %d: %w", line.lineNumber, line.err)
+		}
+		if err := visit(line.record, index == len(lines)-1); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *source) parseLine(line []byte, eventIndex int) (stream string, event api.NewEvent, err error) {
