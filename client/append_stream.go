@@ -35,6 +35,11 @@ const _ = uint(wire.MaxNestedMessages - maxBatchBytes/2)
 var errQueueFull = api.Errorf(api.CodeOverloaded, "the client has reached its limit of %d appends or %d MiB that wait to be sent; retry later",
 	maxQueuedBytes/minChargedBytes, maxQueuedBytes>>20)
 
+// IsQueueFull reports whether err is an api.CodeOverloaded of the client's own queue of unsent appends, and not of a node.
+func IsQueueFull(err error) bool {
+	return err != nil && *api.AsError(err, api.CodeInternal) == *errQueueFull
+}
+
 // closedQueue is the head of the queue of a stream that has ended.
 var closedQueue = new(appendCall)
 

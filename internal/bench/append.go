@@ -42,8 +42,8 @@ type AppendResult struct {
 	// AppendsPerSecond counts acknowledged appends.
 	AppendsPerSecond float64      `json:"appends_per_second"`
 	Latency          load.Latency `json:"latency"`
-	// UnsentCount is the appends, warmup included, that failed in the load generator instead of being refused.
-	UnsentCount int64 `json:"unsent_count"`
+	// Outcomes is nil if every append was acknowledged.
+	Outcomes *load.Outcomes `json:"outcomes,omitempty"`
 	// MaxDispatchLag is how far the load generator itself fell behind Rate.
 	MaxDispatchLag float64 `json:"max_dispatch_lag_ms"`
 	// Delivery is the time from commit to a subscriber.
@@ -108,12 +108,15 @@ func runAppendLoad(target loadedRealm, options AppendOptions) AppendResult {
 	target.sleep(options.Warmup)
 
 	stopMeter, clientCPUSeconds := target.startUsageMeter(), readOwnCPUSeconds()
-	start, measured := time.Now(), traffic.StartPhase()
+	start, measured := time.Now(), traffic.StartDetailedPhase()
 	target.sleep(options.Duration)
 	traffic.Stop()
 	elapsed := time.Since(start)
 
-	result := AppendResult{Options: options, Server: stopMeter(), Latency: measured.Summarize(), UnsentCount: traffic.UnsentCount()}
+	result := AppendResult{Options: options, Server: stopMeter(), Latency: measured.Summarize()}
+	if result.Latency.FailedCount > 0 {
+		result.Outcomes = new(measured.SummarizeOutcomes())
+	}
 	result.MaxDispatchLag = divide(traffic.MaxDispatchLag(), time.Millisecond)
 	acknowledgedCount := result.Latency.Count - result.Latency.FailedCount
 	result.AppendsPerSecond = divide(acknowledgedCount, elapsed.Seconds())

@@ -92,15 +92,31 @@ func (r *Recorder) mergeInto(total *hdrhistogram.Histogram, resets bool) (failed
 	return failedCount
 }
 
-func summarizeRecorders(resets bool, recorders ...*Recorder) (summary Latency) {
-	total := newHistogram()
+func summarizeRecorders(resets bool, recorders ...*Recorder) Latency {
+	total, failedCount := newHistogram(), int64(0)
 	for _, recorder := range recorders {
-		summary.FailedCount += recorder.mergeInto(total, resets)
+		failedCount += recorder.mergeInto(total, resets)
 	}
-	readMilliseconds := func(percentile float64) float64 {
-		return math.Round(float64(total.ValueAtPercentile(percentile))/10) / 100
-	}
-	summary.Count = total.TotalCount()
-	summary.P50, summary.P99, summary.P999, summary.Max = readMilliseconds(50), readMilliseconds(99), readMilliseconds(99.9), readMilliseconds(100)
+	summary := summarizeFastest(total, total.TotalCount())
+	summary.FailedCount = failedCount
 	return summary
+}
+
+// summarizeSuccesses omits the failed requests, which are the slowest ones.
+func (r *Recorder) summarizeSuccesses() Latency {
+	total := newHistogram()
+	failedCount := r.mergeInto(total, false)
+	return summarizeFastest(total, total.TotalCount()-failedCount)
+}
+
+// summarizeFastest summarizes the count lowest values of histogram.
+func summarizeFastest(histogram *hdrhistogram.Histogram, count int64) Latency {
+	if count == 0 {
+		return Latency{}
+	}
+	share := float64(count) / float64(histogram.TotalCount())
+	readMilliseconds := func(percentile float64) float64 {
+		return math.Round(float64(histogram.ValueAtPercentile(percentile*share))/10) / 100
+	}
+	return Latency{Count: count, P50: readMilliseconds(50), P99: readMilliseconds(99), P999: readMilliseconds(99.9), Max: readMilliseconds(100)}
 }

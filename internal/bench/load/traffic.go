@@ -2,9 +2,12 @@ package load
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kolvana/realmlog/api"
 )
 
 // Bounds of what open-loop traffic has in flight. An append that is due beyond them counts as failed.
@@ -13,6 +16,9 @@ const (
 	maxOpenLoopAppends = 100_000
 	maxOpenLoopBytes   = 512 << 20
 )
+
+// maxDispatcherRate is the appends per second that one goroutine hands to their senders without lag.
+const maxDispatcherRate = 100_000
 
 // Traffic is a running load of single-event appends.
 type Traffic struct {
@@ -24,19 +30,11 @@ type Traffic struct {
 	stoppedAt      atomic.Pointer[time.Time]
 	maxDispatchLag atomic.Int64
 	senders        sync.WaitGroup
-	phase          atomic.Pointer[phase]
-	unsentCount    atomic.Int64
+	phase          atomic.Pointer[Phase]
 
 	gapMutex       sync.Mutex
 	acknowledgedAt time.Time
 	longestGap     time.Duration
-}
-
-// phase is the appends that are due from startedAt until the start of the next phase.
-type phase struct {
-	Recorder
-	startedAt time.Time
-	previous  *phase
 }
 
 // scheduleAppend selects the phase by dueAt, which is in the past if the dispatcher lags.
@@ -45,13 +43,13 @@ func (t *Traffic) scheduleAppend(dueAt time.Time) scheduledAppend {
 	for current.previous != nil && dueAt.Before(current.startedAt) {
 		current = current.previous
 	}
-	return scheduledAppend{dueAt: dueAt, phase: &current.Recorder}
+	return scheduledAppend{dueAt: dueAt, phase: current}
 }
 
 // scheduledAppend is an append that is due.
 type scheduledAppend struct {
 	dueAt time.Time
-	phase *Recorder
+	phase *Phase
 }
 
 func (w *Writer) newTraffic(abort context.CancelCauseFunc) *Traffic {
@@ -83,9 +81,12 @@ func (w *Writer) StartClosedLoop(ctx context.Context, abort context.CancelCauseF
 // time. A rate of 0 sends nothing. The parameter abort is as in StartClosedLoop.
 func (w *Writer) StartOpenLoop(ctx context.Context, abort context.CancelCauseFunc, appendsPerSecond float64) *Traffic {
 	traffic := w.newTraffic(abort)
-	if appendsPerSecond > 0 {
+	dispatcherCount := math.Ceil(appendsPerSecond / maxDispatcherRate)
+	for range int(dispatcherCount) {
+		interval := time.Duration(dispatcherCount * float64(time.Second) / appendsPerSecond)
+		senderCount := min(maxOpenLoopAppends, maxOpenLoopBytes/w.workload.estimatePayloadBytes()) / int(dispatcherCount)
 		traffic.senders.Go(func() {
-			if err := traffic.dispatchAppends(ctx, time.Duration(float64(time.Second)/appendsPerSecond)); err != nil {
+			if err := traffic.dispatchAppends(ctx, interval, senderCount); err != nil {
 				abort(err)
 			}
 		})
@@ -93,7 +94,7 @@ func (w *Writer) StartOpenLoop(ctx context.Context, abort context.CancelCauseFun
 	return traffic
 }
 
-func (t *Traffic) dispatchAppends(ctx context.Context, interval time.Duration) error {
+func (t *Traffic) dispatchAppends(ctx context.Context, interval time.Duration, spareSenderCount int) error {
 	dueAt := time.Now()
 	ticker, err := newPreciseTicker(interval)
 	if err != nil {
@@ -102,10 +103,9 @@ func (t *Traffic) dispatchAppends(ctx context.Context, interval time.Duration) e
 	defer ticker.close()
 	idleSenders := make(chan scheduledAppend)
 	defer close(idleSenders)
-	spareSenderCount := min(maxOpenLoopAppends, maxOpenLoopBytes/t.writer.workload.estimatePayloadBytes())
 	for ctx.Err() == nil {
 		now := time.Now()
-		t.maxDispatchLag.Store(max(t.maxDispatchLag.Load(), int64(now.Sub(dueAt))))
+		t.recordDispatchLag(now.Sub(dueAt))
 		for ; !dueAt.After(now) && !t.isStoppedBefore(dueAt); dueAt = dueAt.Add(interval) {
 			next := t.scheduleAppend(dueAt)
 			select {
@@ -114,8 +114,7 @@ func (t *Traffic) dispatchAppends(ctx context.Context, interval time.Duration) e
 			default:
 			}
 			if spareSenderCount == 0 {
-				t.unsentCount.Add(1)
-				next.phase.Record(0, false)
+				next.phase.recordUnsent(now.Sub(dueAt))
 				t.Completions.Record(0, false)
 				continue
 			}
@@ -130,6 +129,12 @@ func (t *Traffic) dispatchAppends(ctx context.Context, interval time.Duration) e
 		}
 	}
 	return nil
+}
+
+func (t *Traffic) recordDispatchLag(lag time.Duration) {
+	for highest := t.maxDispatchLag.Load(); int64(lag) > highest && !t.maxDispatchLag.CompareAndSwap(highest, int64(lag)); {
+		highest = t.maxDispatchLag.Load()
+	}
 }
 
 func (t *Traffic) isStoppedBefore(dueAt time.Time) bool {
@@ -153,13 +158,14 @@ func (t *Traffic) startSender(ctx context.Context, first scheduledAppend, later 
 }
 
 func (t *Traffic) sendAppend(ctx context.Context, session *session, next scheduledAppend) (latency time.Duration, isAcknowledged bool) {
-	isAcknowledged, err := session.appendEvent(ctx, next.dueAt)
+	refusal, err := session.appendEvent(ctx, next.dueAt)
 	if err != nil {
 		t.abort(err)
+		refusal = api.AsError(err, api.CodeInternal)
 	}
 	latency = time.Since(next.dueAt)
-	next.phase.Record(latency, isAcknowledged)
-	return latency, isAcknowledged
+	next.phase.recordAppend(latency, refusal)
+	return latency, refusal == nil
 }
 
 func (t *Traffic) recordAcknowledgement(now time.Time) {
@@ -181,14 +187,14 @@ func (t *Traffic) TakeLongestGap() time.Duration {
 
 // StartPhase returns a recorder for the appends that are due from now until the
 // next call, however late they end. It is complete after Stop.
-func (t *Traffic) StartPhase() *Recorder {
-	next := &phase{startedAt: time.Now(), previous: t.phase.Load()}
-	t.phase.Store(next)
-	return &next.Recorder
-}
+func (t *Traffic) StartPhase() *Recorder { return &t.StartDetailedPhase().Recorder }
 
-// UnsentCount returns how many appends of all phases failed because too many were in flight.
-func (t *Traffic) UnsentCount() int64 { return t.unsentCount.Load() }
+// StartDetailedPhase is StartPhase with a summary for each outcome.
+func (t *Traffic) StartDetailedPhase() *Phase {
+	next := &Phase{startedAt: time.Now(), previous: t.phase.Load()}
+	t.phase.Store(next)
+	return next
+}
 
 // MaxDispatchLag returns how far the open loop has been behind its schedule. Latencies include this lag.
 func (t *Traffic) MaxDispatchLag() time.Duration { return time.Duration(t.maxDispatchLag.Load()) }

@@ -72,7 +72,7 @@ func (s *session) addEvent(partIndex int, measuredAt time.Time) {
 }
 
 // appendEvent appends one event. A refusal for lack of availability or capacity is not an error.
-func (s *session) appendEvent(ctx context.Context, measuredAt time.Time) (isAcknowledged bool, err error) {
+func (s *session) appendEvent(ctx context.Context, measuredAt time.Time) (refusal *api.Error, err error) {
 	streamIndex, expectedVersion := s.drawStreamIndex(), api.AnyVersion
 	if !s.writer.Unconditional {
 		streamIndex = s.lockIdleStream(streamIndex)
@@ -99,29 +99,29 @@ func (s *session) lockIdleStream(streamIndex int) int {
 }
 
 // sendRequest retries until the request is acknowledged if mustCommit is set or an attempt has had an unknown outcome.
-func (s *session) sendRequest(ctx context.Context, mustCommit bool) (isAcknowledged bool, err error) {
+func (s *session) sendRequest(ctx context.Context, mustCommit bool) (refusal *api.Error, err error) {
 	var deadline time.Time
 	for {
 		results, err := s.driver.Append(ctx, s.appends...)
 		switch api.CodeOf(err) {
 		case "":
-			return true, s.recordResults(results)
+			return nil, s.recordResults(results)
 		case api.CodeOutcomeUnknown:
 			mustCommit = true
 		case api.CodeOverloaded, api.CodeUnavailable, api.CodeOwnerUnreachable:
 			if !mustCommit {
-				return false, ctx.Err()
+				return api.AsError(err, api.CodeInternal), ctx.Err()
 			}
 		case api.CodeWrongExpectedVersion, api.CodeEventIDConflict, api.CodeStreamSealed:
-			return false, fmt.Errorf("%w: the only writer of its streams got %w", ErrWrongAnswer, err)
+			return nil, fmt.Errorf("%w: the only writer of its streams got %w", ErrWrongAnswer, err)
 		default:
-			return false, fmt.Errorf("append to %s: %w", s.appends[0].Stream, err)
+			return nil, fmt.Errorf("append to %s: %w", s.appends[0].Stream, err)
 		}
 		if deadline.IsZero() {
 			deadline = time.Now().Add(resolveTimeout)
 		}
 		if notify.Sleep(ctx, retryDelay) != nil || time.Now().After(deadline) {
-			return false, fmt.Errorf("append to %s was not acknowledged after retries: %w", s.appends[0].Stream, err)
+			return nil, fmt.Errorf("append to %s was not acknowledged after retries: %w", s.appends[0].Stream, err)
 		}
 	}
 }
