@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -141,16 +142,21 @@ func (r *benchmarkRealm) measureColdStreams(through driver) string {
 			sensors = append(sensors, sensor)
 		}
 	}
-	return r.measureCell(func(latencies *load.Recorder) uint64 {
+	readStreams := func(latencies *load.Recorder) uint64 {
 		return r.repeatConcurrently(64, latencies, func(random *rand.Rand) error {
 			sensor := sensors[random.IntN(len(sensors))]
 			return r.verifyRead(through, selection{stream: formatSensorStream("hq", sensor)}, r.sensors[sensor])
 		})
-	})
+	}
+	// Otherwise the first interface would fill the index cache for the others.
+	readStreams(&load.Recorder{})
+	return r.measureCell(readStreams)
 }
 
-func (r *benchmarkRealm) readHead() api.Cursor {
-	return httpNode(r.leader.HTTPAddress).get(r.b, "/v1/events?direction=backward&limit=1").Events[0].Cursor
+func (r *benchmarkRealm) readHead() api.Cursor { return httpNode(r.leader.HTTPAddress).readHead(r.b) }
+
+func (n httpNode) readHead(t testing.TB) api.Cursor {
+	return n.get(t, "/v1/events?direction=backward&limit=1").Events[0].Cursor
 }
 
 func (r *benchmarkRealm) measureAppends(through driver, streamCount int) (cell string) {
@@ -161,10 +167,14 @@ func (r *benchmarkRealm) measureAppends(through driver, streamCount int) (cell s
 	}
 	switch {
 	case through.appendEvent != nil:
-		cell = r.measureCell(func(latencies *load.Recorder) uint64 {
-			eventCount = r.repeatConcurrently(r.writerCount, latencies, func(random *rand.Rand) error { return through.appendEvent(newAppend(random)) })
-			return eventCount
-		})
+		appendEvents := func(latencies *load.Recorder) uint64 {
+			count := r.repeatConcurrently(r.writerCount, latencies, func(random *rand.Rand) error { return through.appendEvent(newAppend(random)) })
+			eventCount += count
+			return count
+		}
+		// The first run opens the connections.
+		appendEvents(&load.Recorder{})
+		cell = r.measureCell(appendEvents)
 	case through.importsFiles:
 		eventCount = uint64(min(200_000, r.eventCount/4))
 		path := r.writeLines(eventCount, newAppend)

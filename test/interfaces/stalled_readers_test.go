@@ -16,11 +16,16 @@ import (
 	"github.com/kolvana/realmlog/internal/readbudget"
 )
 
-// startStalledCalls makes callCount calls on a new connection, and waits until each is answered or aborted. It reads no message.
-func startStalledCalls(t *testing.T, address, method string, request any, callCount int) {
+func dialWithSmallWindow(t testing.TB, address string) *grpc.ClientConn {
 	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithStaticStreamWindowSize(64<<10))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+// startStalledCalls makes callCount calls on a new connection, and waits until each is answered or aborted. It reads no message.
+func startStalledCalls(t *testing.T, address, method string, request any, callCount int) {
+	connection := dialWithSmallWindow(t, address)
 	for range callCount {
 		// A call fails if the node has evicted the connection.
 		if stream, err := connection.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, method); err == nil && stream.SendMsg(request) == nil {

@@ -113,7 +113,7 @@ func (s *appendStream) receiveBatches() error {
 			s.startGroup(sequence, requests[:count], scratch)
 			sequence, requests = sequence+uint64(count), requests[count:]
 		}
-		if scratch.usedBytes += len(scratch.buffer.Encoded); scratch.usedBytes > scratchLifetimeBytes {
+		if scratch.usedBytes += len(scratch.buffer.Encoded); scratch.usedBytes > scratchLifetimeBytes || len(scratch.buffer.Encoded) > maxUnchargedBytes {
 			scratch = new(requestScratch)
 		}
 	}

@@ -23,11 +23,15 @@ func startReadCall(ctx context.Context) (_ context.Context, endCall func()) {
 }
 
 func describeStoreService(backend service.Backend) *grpc.ServiceDesc {
-	return replaceHandlers(pb.Store_ServiceDesc, map[string]grpc.MethodHandler{
+	description := replaceHandlers(pb.Store_ServiceDesc, map[string]grpc.MethodHandler{
 		"ReadStream":  newReadHandler(wire.FromReadStreamRequest, backend.ReadStream, encodeStreamPage),
 		"ReadEvents":  newReadHandler(wire.FromReadEventsRequest, backend.ReadEvents, encodeEventPage),
 		"ListStreams": newReadHandler(fromListStreamsRequest, backend.ListStreams, wire.EncodeStreamList),
 	})
+	// On the wire, a unary call is a stream of one message. As a stream, Append is subject to the request budget.
+	description.Methods = slices.DeleteFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == "Append" })
+	description.Streams = append(slices.Clip(description.Streams), grpc.StreamDesc{StreamName: "Append", ClientStreams: true, Handler: storeServer{backend: backend}.serveAppend})
+	return description
 }
 
 func describeBuildsService(builds api.Builds) *grpc.ServiceDesc {

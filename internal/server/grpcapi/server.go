@@ -37,7 +37,7 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		grpc.ForceServerCodecV2(wire.Codec{}),
 		grpc.MaxRecvMsgSize(wire.MaxRequestBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.ChainStreamInterceptor(chargeStreamingRead),
+		grpc.ChainStreamInterceptor(newRequestBudget(), chargeStreamingRead),
 		grpc.StaticStreamWindowSize(receiveWindowBytes),
 		grpc.StaticConnWindowSize(receiveWindowBytes),
 		grpc.WriteBufferSize(128 << 10),

@@ -3,6 +3,8 @@ package grpcapi
 import (
 	"context"
 
+	"google.golang.org/grpc"
+
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/internal/server/service"
@@ -15,13 +17,20 @@ type storeServer struct {
 	backend service.Backend
 }
 
-func (s storeServer) Append(ctx context.Context, request *pb.AppendRequest) (*pb.AppendResponse, error) {
+func (s storeServer) serveAppend(_ any, stream grpc.ServerStream) error {
+	request := new(pb.AppendRequest)
+	if err := stream.RecvMsg(request); err != nil {
+		return err
+	}
 	appends, err := wire.FromAppendRequest(request, nil)
 	if err != nil {
-		return nil, wire.ToStatusError(err)
+		return wire.ToStatusError(err)
 	}
-	results, err := s.backend.Append(ctx, appends...)
-	return &pb.AppendResponse{Results: wire.ToAppendResults(results, nil)}, wire.ToStatusError(err)
+	results, err := s.backend.Append(stream.Context(), appends...)
+	if err != nil {
+		return wire.ToStatusError(err)
+	}
+	return stream.SendMsg(&pb.AppendResponse{Results: wire.ToAppendResults(results, nil)})
 }
 
 func (s storeServer) AppendStream(stream pb.Store_AppendStreamServer) error {
