@@ -36,9 +36,13 @@ func (n *node) connectAPIs() {
 	n.backend = n.appendMeter
 }
 
+func (n *node) newAdmissionCheck() service.AdmissionCheck {
+	return n.appendMeter.CountRefusals(n.store.Consensus().CheckAdmission)
+}
+
 func (n *node) serveGRPC(ctx context.Context) error {
 	options := slices.Insert(access.NewServerOptions(n.authority, kurrentapi.ListDiscoveryMethods()...), 0, kurrentapi.NewServerOption())
-	server := grpcapi.NewServer(grpcapi.Config{Backend: n.backend, Builds: n.builds, Maintenance: n.maintenance}, options...)
+	server := grpcapi.NewServer(grpcapi.Config{Backend: n.backend, CheckAdmission: n.newAdmissionCheck(), Builds: n.builds, Maintenance: n.maintenance}, options...)
 	kurrentapi.Register(server, n.backend, n.config.Realm)
 	context.AfterFunc(ctx, server.Stop)
 	return server.Serve(n.readBudget.WrapListener(socket.WrapListener(n.listeners.grpc)))
@@ -52,7 +56,7 @@ func (n *node) serveHTTP(ctx context.Context) error {
 	if n.options.FaultInjection {
 		n.environment.addDebugRoutes(routes)
 	}
-	handler := httpapi.NewHandler(httpapi.Config{Backend: n.backend, Builds: n.builds, Maintenance: n.maintenance, Routes: routes})
+	handler := httpapi.NewHandler(httpapi.Config{Backend: n.backend, CheckAdmission: n.newAdmissionCheck(), Builds: n.builds, Maintenance: n.maintenance, Routes: routes})
 	listener := n.readBudget.WrapListener(n.listeners.http)
 	if tlsConfig := n.authority.ClientPortTLS(); tlsConfig != nil {
 		listener, handler = tls.NewListener(listener, tlsConfig), access.AuthenticateHTTP(n.authority, handler)

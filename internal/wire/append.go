@@ -23,6 +23,20 @@ func DecodeAppendBatch(data Encoded, batch *pb.AppendBatch) error {
 	return decodeBounded(data, nestingPath, batch)
 }
 
+// CountAppendRequests returns the count of requests in the AppendBatch data without decoding them, or 0 if data is malformed.
+func CountAppendRequests(data Encoded) (count int) {
+	for len(data) > 0 {
+		number, _, length := protowire.ConsumeField(data)
+		if length < 0 {
+			return 0
+		}
+		if data = data[length:]; number == nestingPath[0] {
+			count++
+		}
+	}
+	return count
+}
+
 func decodeBounded(data Encoded, path []protowire.Number, message fastUnmarshaler) error {
 	if len(data) > 2*MaxNestedMessages {
 		if count := countNestedMessages(data, path); count > MaxNestedMessages {

@@ -174,7 +174,7 @@ func TestUnknownOutcomesAreResolvedAndRefusalsCountAsFailures(t *testing.T) {
 	defer abort(nil)
 	writer := load.NewWriter("site", "", testWorkload, driver)
 	traffic := writer.StartClosedLoop(ctx, abort, 1)
-	phase := traffic.StartPhase()
+	phase := traffic.StartDetailedPhase()
 	require.Eventually(t, func() bool { return phase.Summarize().Count >= 10 }, time.Minute, time.Millisecond)
 	traffic.Stop()
 
@@ -184,6 +184,10 @@ func TestUnknownOutcomesAreResolvedAndRefusalsCountAsFailures(t *testing.T) {
 	latency := phase.Summarize()
 	require.InDelta(t, latency.Count/2, latency.FailedCount, 1)
 	require.GreaterOrEqual(t, latency.P99, float64(load.FailureLatency.Milliseconds()))
+	outcomes := phase.SummarizeOutcomes()
+	require.Equal(t, latency.FailedCount, outcomes.NodeOverloaded.Count)
+	require.Equal(t, latency.Count-latency.FailedCount, outcomes.Accepted.Count)
+	require.Less(t, max(outcomes.Accepted.Max, outcomes.NodeOverloaded.Max), latency.P99)
 }
 
 func TestFalseVersionConflictIsAWrongAnswer(t *testing.T) {

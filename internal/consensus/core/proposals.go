@@ -27,6 +27,7 @@ type proposals struct {
 	// inFlight batches may commit. They are ordered by sequence.
 	inFlight                     []*batch
 	admittedCount, admittedBytes int
+	admission                    admission
 
 	lastSequence uint64
 	lastSentTerm uint64
@@ -48,10 +49,11 @@ type batch struct {
 // produced no output and Flush may be skipped.
 func (c *Core) Propose(proposals ...Proposal) (needsFlush bool) {
 	p, refusal := &c.proposals, c.checkWritable()
+	p.resetIfIdle(c.now)
 	for index, proposal := range proposals {
 		size := len(proposal.Command())
-		if refusal == nil && (p.admittedCount >= maxAdmittedCount || p.admittedBytes >= maxAdmittedBytes) {
-			refusal = errOverloaded
+		if refusal == nil {
+			refusal = c.CheckAdmission()
 		}
 		switch {
 		case refusal != nil:
@@ -69,9 +71,6 @@ func (c *Core) Propose(proposals ...Proposal) (needsFlush bool) {
 	}
 	return len(c.output.Failures) > 0 || c.canForward()
 }
-
-// errOverloaded is formatted once, because refusals must be cheap under overload.
-var errOverloaded = api.Errorf(api.CodeOverloaded, "the node has reached its limit of %d appends or %d MiB in progress; retry later", maxAdmittedCount, maxAdmittedBytes>>20)
 
 // checkWritable returns the refusal that a proposal gets now, or nil.
 func (c *Core) checkWritable() *api.Error {
@@ -166,6 +165,7 @@ func (c *Core) claimProposals(payload wire.Payload) (claimed []Proposal) {
 		own := p.inFlight[0]
 		p.inFlight = slices.Delete(p.inFlight, 0, 1)
 		p.release(own)
+		p.recordCommit(own, c.now)
 		p.latency.add(c.now-own.sentAt, c.now)
 		if len(own.proposals) == len(payload.Commands) {
 			claimed = own.proposals

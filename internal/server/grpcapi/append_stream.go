@@ -35,9 +35,12 @@ const (
 type appendStream struct {
 	stream       pb.Store_AppendStreamServer
 	backend      service.Backend
+	admission    service.AdmissionCheck
 	resultBudget *semaphore.Weighted
 	// outcomesReady is signaled when outcomes becomes non-empty.
 	outcomesReady chan struct{}
+	// nextSequence belongs to the receiver.
+	nextSequence uint64
 
 	mutex   sync.Mutex
 	encoder wire.OutcomeEncoder
@@ -46,10 +49,11 @@ type appendStream struct {
 	outcomesWeight int64
 }
 
-func newAppendStream(stream pb.Store_AppendStreamServer, backend service.Backend) *appendStream {
+func newAppendStream(stream pb.Store_AppendStreamServer, backend service.Backend, admission service.AdmissionCheck) *appendStream {
 	return &appendStream{
 		stream:        stream,
 		backend:       backend,
+		admission:     admission,
 		resultBudget:  semaphore.NewWeighted(maxUnansweredResults),
 		outcomesReady: make(chan struct{}, 1),
 	}
@@ -97,26 +101,48 @@ type requestScratch struct {
 }
 
 func (s *appendStream) receiveBatches() error {
-	var sequence uint64
 	for scratch := new(requestScratch); ; {
 		if err := s.stream.RecvMsg(&scratch.buffer); err != nil {
 			return err
 		}
-		if err := wire.DecodeAppendBatch(scratch.buffer.Encoded, &scratch.batch); err != nil {
-			return wire.ToStatusError(err)
-		}
-		for requests := scratch.batch.Requests; len(requests) > 0; {
-			count, weight := measureGroup(requests)
-			if err := s.resultBudget.Acquire(s.stream.Context(), int64(weight)); err != nil {
-				return err
-			}
-			s.startGroup(sequence, requests[:count], scratch)
-			sequence, requests = sequence+uint64(count), requests[count:]
+		if err := s.startBatch(scratch); err != nil {
+			return err
 		}
 		if scratch.usedBytes += len(scratch.buffer.Encoded); scratch.usedBytes > scratchLifetimeBytes || len(scratch.buffer.Encoded) > maxUnchargedBytes {
 			scratch = new(requestScratch)
 		}
 	}
+}
+
+func (s *appendStream) startBatch(scratch *requestScratch) error {
+	if count := wire.CountAppendRequests(scratch.buffer.Encoded); count > 0 && count <= maxUnansweredResults {
+		if refusal := s.admission.AdmitAppends(count); refusal != nil {
+			return s.refuseRequests(count, refusal)
+		}
+	}
+	if err := wire.DecodeAppendBatch(scratch.buffer.Encoded, &scratch.batch); err != nil {
+		return wire.ToStatusError(err)
+	}
+	for requests := scratch.batch.Requests; len(requests) > 0; {
+		count, weight := measureGroup(requests)
+		if err := s.resultBudget.Acquire(s.stream.Context(), int64(weight)); err != nil {
+			return err
+		}
+		s.startGroup(s.nextSequence, requests[:count], scratch)
+		s.nextSequence, requests = s.nextSequence+uint64(count), requests[count:]
+	}
+	return nil
+}
+
+func (s *appendStream) refuseRequests(count int, refusal error) error {
+	if err := s.resultBudget.Acquire(s.stream.Context(), int64(count)); err != nil {
+		return err
+	}
+	for range count {
+		s.addOutcome(s.nextSequence<<weightBits|1, nil, refusal)
+		s.nextSequence++
+	}
+	return nil
 }
 
 // weighRequest returns the count of results for which request is charged.

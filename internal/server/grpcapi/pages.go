@@ -13,7 +13,6 @@ import (
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/readbudget"
-	"github.com/kolvana/realmlog/internal/server/service"
 	"github.com/kolvana/realmlog/internal/wire"
 )
 
@@ -22,7 +21,8 @@ func startReadCall(ctx context.Context) (_ context.Context, endCall func()) {
 	return readbudget.StartCall(ctx, client.LocalAddr)
 }
 
-func describeStoreService(backend service.Backend) *grpc.ServiceDesc {
+func describeStoreService(store storeServer) *grpc.ServiceDesc {
+	backend := store.backend
 	description := replaceHandlers(pb.Store_ServiceDesc, map[string]grpc.MethodHandler{
 		"ReadStream":  newReadHandler(wire.FromReadStreamRequest, backend.ReadStream, encodeStreamPage),
 		"ReadEvents":  newReadHandler(wire.FromReadEventsRequest, backend.ReadEvents, encodeEventPage),
@@ -30,7 +30,7 @@ func describeStoreService(backend service.Backend) *grpc.ServiceDesc {
 	})
 	// On the wire, a unary call is a stream of one message. As a stream, Append is subject to the request budget.
 	description.Methods = slices.DeleteFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == "Append" })
-	description.Streams = append(slices.Clip(description.Streams), grpc.StreamDesc{StreamName: "Append", ClientStreams: true, Handler: storeServer{backend: backend}.serveAppend})
+	description.Streams = append(slices.Clip(description.Streams), grpc.StreamDesc{StreamName: "Append", ClientStreams: true, Handler: store.serveAppend})
 	return description
 }
 

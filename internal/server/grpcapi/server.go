@@ -17,9 +17,10 @@ import (
 // Config has what a server serves.
 type Config struct {
 	Backend service.Backend
-	// Builds and Maintenance are optional.
-	Builds      api.Builds
-	Maintenance api.Maintenance
+	// CheckAdmission, Builds and Maintenance are optional.
+	CheckAdmission service.AdmissionCheck
+	Builds         api.Builds
+	Maintenance    api.Maintenance
 }
 
 // receiveWindowBytes bounds the unread bytes of a stream. A fixed window avoids
@@ -44,7 +45,8 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: time.Minute}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 4 * time.Second, PermitWithoutStream: true}),
 	}, options...)...)
-	server.RegisterService(describeStoreService(config.Backend), storeServer{backend: config.Backend})
+	store := storeServer{backend: config.Backend, admission: config.CheckAdmission}
+	server.RegisterService(describeStoreService(store), store)
 	pb.RegisterAdminServer(server, adminServer{admin: config.Backend})
 	if config.Maintenance != nil {
 		pb.RegisterMaintenanceServer(server, maintenanceServer{maintenance: config.Maintenance})

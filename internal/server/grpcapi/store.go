@@ -14,10 +14,14 @@ import (
 // storeServer has the methods that describeStoreService does not replace.
 type storeServer struct {
 	pb.UnimplementedStoreServer
-	backend service.Backend
+	backend   service.Backend
+	admission service.AdmissionCheck
 }
 
 func (s storeServer) serveAppend(_ any, stream grpc.ServerStream) error {
+	if err := s.admission.AdmitAppends(1); err != nil {
+		return wire.ToStatusError(err)
+	}
 	request := new(pb.AppendRequest)
 	if err := stream.RecvMsg(request); err != nil {
 		return err
@@ -34,7 +38,7 @@ func (s storeServer) serveAppend(_ any, stream grpc.ServerStream) error {
 }
 
 func (s storeServer) AppendStream(stream pb.Store_AppendStreamServer) error {
-	return newAppendStream(stream, s.backend).run()
+	return newAppendStream(stream, s.backend, s.admission).run()
 }
 
 func (s storeServer) SubscribeStream(request *pb.ReadStreamRequest, stream pb.Store_SubscribeStreamServer) error {

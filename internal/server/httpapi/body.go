@@ -48,6 +48,23 @@ func (h *handler) withBody(handle bodyHandlerFunc) handlerFunc {
 	}
 }
 
+// withAdmission is withBody for an append, which an overloaded node refuses without decoding it.
+func (h *handler) withAdmission(handle bodyHandlerFunc) handlerFunc {
+	handleAdmitted := h.withBody(handle)
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		refusal := h.admission.AdmitAppends(1)
+		if refusal == nil {
+			return handleAdmitted(writer, request)
+		}
+		// An unread body would close the connection, and a new one costs more than an append.
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(discardTimeout))
+		if _, err := io.CopyN(io.Discard, request.Body, maxBodyBytes); errors.Is(err, io.EOF) {
+			request.Body = http.NoBody
+		}
+		return refusal
+	}
+}
+
 func checkContentType(contentType string) error {
 	mediaType, parameters, err := mime.ParseMediaType(contentType)
 	if charset := parameters["charset"]; err != nil || mediaType != "application/json" || charset != "" && !strings.EqualFold(charset, "utf-8") {

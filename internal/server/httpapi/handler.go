@@ -18,9 +18,10 @@ import (
 // Config has what a handler serves.
 type Config struct {
 	Backend service.Backend
-	// Builds and Maintenance are optional.
-	Builds      api.Builds
-	Maintenance api.Maintenance
+	// CheckAdmission, Builds and Maintenance are optional.
+	CheckAdmission service.AdmissionCheck
+	Builds         api.Builds
+	Maintenance    api.Maintenance
 	// Routes are further handlers, such as metrics, by http.ServeMux pattern.
 	Routes map[string]http.Handler
 }
@@ -49,8 +50,9 @@ func (m methods) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 type handler struct {
-	backend service.Backend
-	mux     *http.ServeMux
+	backend   service.Backend
+	admission service.AdmissionCheck
+	mux       *http.ServeMux
 	// bodyBudget bounds the memory of the request bodies in progress.
 	bodyBudget *semaphore.Weighted
 }
@@ -58,17 +60,17 @@ type handler struct {
 // NewHandler returns the handler of a node's HTTP port. It must not be mounted
 // on an http.ServeMux, which would redirect stream names that contain "//" or "..".
 func NewHandler(config Config) http.Handler {
-	h := &handler{backend: config.Backend, mux: http.NewServeMux(), bodyBudget: semaphore.NewWeighted(maxTotalBodyBytes)}
+	h := &handler{backend: config.Backend, admission: config.CheckAdmission, mux: http.NewServeMux(), bodyBudget: semaphore.NewWeighted(maxTotalBodyBytes)}
 	routes := map[string]http.Handler{
 		"/":                     http.HandlerFunc(serveNotFound),
 		"/v1/":                  http.HandlerFunc(serveNotFound),
 		"/healthz":              methods{http.MethodGet: serveLiveness},
 		"/readyz":               methods{http.MethodGet: h.serveReadiness},
 		"/v1/status":            methods{http.MethodGet: h.serveStatus},
-		"/v1/append":            methods{http.MethodPost: h.withBody(h.appendToStreams)},
+		"/v1/append":            methods{http.MethodPost: h.withAdmission(h.appendToStreams)},
 		"/v1/events":            methods{http.MethodGet: chargeReads(h.readEvents)},
 		"/v1/streams":           methods{http.MethodGet: chargeReads(h.listStreams)},
-		"/v1/streams/{name...}": methods{http.MethodGet: chargeReads(h.readStream), http.MethodPost: h.withBody(h.appendToStream)},
+		"/v1/streams/{name...}": methods{http.MethodGet: chargeReads(h.readStream), http.MethodPost: h.withAdmission(h.appendToStream)},
 	}
 	if config.Maintenance != nil {
 		maps.Copy(routes, h.listMaintenanceRoutes(config.Maintenance))

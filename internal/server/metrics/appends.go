@@ -67,6 +67,17 @@ func (m *AppendMeter) AppendAsync(ctx context.Context, requests []event.AppendRe
 	})
 }
 
+// CountRefusals returns check, extended to count the appends that it refuses.
+func (m *AppendMeter) CountRefusals(check func() error) service.AdmissionCheck {
+	return func(appendCount int) error {
+		err := check()
+		if err != nil {
+			m.outcomes.WithLabelValues(string(api.CodeOf(err))).Add(float64(appendCount))
+		}
+		return err
+	}
+}
+
 func (m *AppendMeter) recordOutcome(start time.Duration, results []api.AppendResult, err error) {
 	if m.outcomeCount.Add(1)%samplingInterval == 1 {
 		m.durations.Observe((time.Since(m.createdAt) - start).Seconds())

@@ -1,0 +1,64 @@
+package interfaces
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+func TestOverloadedNodeRefusesAppendsAndStoresOnlyAcknowledgedOnes(t *testing.T) {
+	t.Parallel()
+	local, node := startSingleNode(t)
+	store, err := client.New(client.Config{Endpoints: []string{local.Node("hq-1").GRPCAddress}, RetryTimeout: -1})
+	require.NoError(t, err)
+	defer store.Close()
+	head, payload := node.readHead(t), make([]byte, 64<<10)
+	require.NoError(t, local.Node("hq-1").SetDisk(t.Context(), fleet.DiskSettings{SyncDelayMilliseconds: 1000}))
+
+	var acknowledgedCount, grpcRefusalCount atomic.Int64
+	var isStopped atomic.Bool
+	writers, ctx := errgroup.WithContext(t.Context())
+	// The writers have 62 MiB in flight: more than a node admits, and less than the client queues.
+	for writer := range 1000 {
+		writers.Go(func() error {
+			for version := api.NoStream; !isStopped.Load(); {
+				events := []api.NewEvent{{ID: fmt.Sprint(version), Type: "T", Data: payload, Binary: true}}
+				switch results, err := store.Append(ctx, api.StreamAppend{Stream: fmt.Sprint("hq/", writer), ExpectedVersion: version, Events: events}); {
+				case err == nil && !results[0].Duplicate:
+					version++
+					acknowledgedCount.Add(1)
+				case api.CodeOf(err) == api.CodeOverloaded && !client.IsQueueFull(err):
+					grpcRefusalCount.Add(1)
+					time.Sleep(100 * time.Millisecond)
+				case api.CodeOf(err) != api.CodeUnavailable:
+					return fmt.Errorf("results %v, error %w", results, err)
+				}
+			}
+			return nil
+		})
+	}
+	deadline := time.Now().Add(harness.Timeout)
+	for index, wasRefused := 0, false; (!wasRefused || grpcRefusalCount.Load() == 0) && ctx.Err() == nil; index++ {
+		require.True(t, time.Now().Before(deadline), "no refusal through both interfaces")
+		answer := node.call(t, http.MethodPost, "/v1/streams/hq/http", strings.NewReader(formatAppend(index, 1, "0")))
+		if wasRefused = wasRefused || answer.status == http.StatusTooManyRequests; answer.status == http.StatusOK {
+			acknowledgedCount.Add(1)
+		}
+	}
+	isStopped.Store(true)
+	require.NoError(t, local.Node("hq-1").SetDisk(t.Context(), fleet.DiskSettings{}))
+	require.NoError(t, writers.Wait())
+	require.EqualValues(t, acknowledgedCount.Load(), node.readHead(t)-head)
+	node.post(t, "/v1/streams/hq/afterwards", formatAppend(0, 1, "0"))
+}
