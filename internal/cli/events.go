@@ -86,7 +86,7 @@ func (p *eventPrinter) printPage(events []api.Event, mirror *api.MirrorStatus, g
 			return append(eventjson.AppendEventLine(buffer, event), '\n')
 		}
 	}
-	return events, event.EncodePage(events, encode).WriteAndRelease(p.command.OutOrStdout())
+	return events, event.StartEncoding(events, encode, false).WriteAndRelease(p.command.OutOrStdout())
 }
 
 func (p *eventPrinter) hasReachedLimit() bool { return p.limit > 0 && p.printedCount == p.limit }

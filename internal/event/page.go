@@ -3,7 +3,6 @@ package event
 import (
 	"io"
 	"runtime"
-	"sync"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/bufferpool"
@@ -27,24 +26,60 @@ type Chunks []*[]byte
 // EncodePage returns the concatenated encodings of events, without references to them.
 // It encodes a long page on several goroutines.
 func EncodePage(events []api.Event, encode EncodeFunc) Chunks {
+	page := StartEncoding(events, encode, false)
+	for index := range page.chunks {
+		page.waitForChunk(index)
+	}
+	return page.chunks
+}
+
+// PendingPage is a page whose chunks are being encoded.
+type PendingPage struct {
+	// ByteCount is the memory that is allocated for the chunks.
+	ByteCount int
+
+	chunks Chunks
+	// progress has one channel per encoder, which signals each of its chunks.
+	progress []chan struct{}
+}
+
+// StartEncoding is EncodePage without waiting, so that the first chunks can be written meanwhile.
+// With clearsEvents, each event is cleared once it is encoded, also while a write blocks.
+func StartEncoding(events []api.Event, encode EncodeFunc, clearsEvents bool) PendingPage {
 	groups, chunks := allocateChunks(events)
-	encoderCount := max(1, min(len(groups), maxEncoderCount, runtime.GOMAXPROCS(0)/2))
-	encodeChunks := func(firstIndex int) {
-		for index := firstIndex; index < len(groups); index += encoderCount {
-			chunk := (*chunks[index])[:0]
-			for eventIndex := range groups[index] {
-				chunk = encode(chunk, &groups[index][eventIndex])
-			}
-			*chunks[index] = chunk
+	encodeChunk := func(index int) {
+		chunk := (*chunks[index])[:0]
+		for eventIndex := range groups[index] {
+			chunk = encode(chunk, &groups[index][eventIndex])
+		}
+		if *chunks[index] = chunk; clearsEvents {
+			clear(groups[index])
 		}
 	}
-	var encoders sync.WaitGroup
-	for index := 1; index < encoderCount; index++ {
-		encoders.Go(func() { encodeChunks(index) })
+	if len(groups) == 1 {
+		encodeChunk(0)
+		return PendingPage{ByteCount: chunks.CountBytes(), chunks: chunks}
 	}
-	encodeChunks(0)
-	encoders.Wait()
-	return chunks
+	encoderCount := min(len(groups), maxEncoderCount, max(1, runtime.GOMAXPROCS(0)/2))
+	page := PendingPage{ByteCount: chunks.CountBytes(), chunks: chunks}
+	for firstIndex := range encoderCount {
+		encoded := make(chan struct{}, len(groups))
+		page.progress = append(page.progress, encoded)
+		go func() {
+			for index := firstIndex; index < len(groups); index += encoderCount {
+				encodeChunk(index)
+				encoded <- struct{}{}
+			}
+		}()
+	}
+	return page
+}
+
+// waitForChunk must be called once for each index, in order.
+func (p PendingPage) waitForChunk(index int) {
+	if len(p.progress) > 0 {
+		<-p.progress[index%len(p.progress)]
+	}
 }
 
 func allocateChunks(events []api.Event) (groups [][]api.Event, chunks Chunks) {
@@ -69,10 +104,10 @@ func (c Chunks) CountBytes() (byteCount int) {
 	return byteCount
 }
 
-// WriteAndRelease writes c to writer. Afterwards c must not be used.
-func (c Chunks) WriteAndRelease(writer io.Writer) (err error) {
-	for _, chunk := range c {
-		if err == nil {
+// WriteAndRelease writes each chunk once it is encoded. Afterwards p must not be used.
+func (p PendingPage) WriteAndRelease(writer io.Writer) (err error) {
+	for index, chunk := range p.chunks {
+		if p.waitForChunk(index); err == nil {
 			_, err = writer.Write(*chunk)
 		}
 		bufferpool.Put(chunk)

@@ -133,12 +133,26 @@ func (d *decoder) readRaw() []byte {
 	return d.document[end-len(value) : end : end]
 }
 
+// readStringBytes is readString without a copy, unless the string has escapes.
+func (d *decoder) readStringBytes() []byte {
+	if d.tokens.PeekKind() != '"' {
+		return []byte(d.readString())
+	}
+	quoted := d.readRaw()
+	if len(quoted) > 0 && bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	// readRaw has reported any syntax error.
+	text, _ := jsontext.AppendUnquote(nil, quoted)
+	return text
+}
+
 // readBase64 returns nil only for null or after an error.
 func (d *decoder) readBase64() []byte {
 	if d.skipNull() {
 		return nil
 	}
-	decoded, err := base64.StdEncoding.DecodeString(d.readString())
+	decoded, err := base64.StdEncoding.AppendDecode([]byte{}, d.readStringBytes())
 	if err != nil {
 		d.failValue("standard base64 with padding (" + err.Error() + ")")
 	}

@@ -234,12 +234,15 @@ func (s *Store) waitForPosition(ctx context.Context, plan readPlan) error {
 func (s *Store) repeatRead(ctx context.Context, plan readPlan, attempt readAttempt) error {
 	watch := s.watchers.add(plan.watchKey)
 	defer s.watchers.remove(watch)
-	ticker := time.NewTicker(plan.interval)
-	defer ticker.Stop()
+	var ticker *time.Ticker
 	for waited := time.Duration(0); ; {
 		changed, view := watch.Changed(), s.machine.View()
 		if isComplete, err := s.readView(ctx, view, attempt, waited > 0); isComplete || err != nil {
 			return err
+		}
+		if ticker == nil {
+			ticker = time.NewTicker(plan.interval)
+			defer ticker.Stop()
 		}
 		select {
 		case <-changed:

@@ -103,10 +103,9 @@ func chargeReads(handle handlerFunc) handlerFunc {
 }
 
 // encodePage clears events and returns their text, which counts against the read budget until release is called.
-func encodePage(ctx context.Context, events []api.Event, encode event.EncodeFunc) (_ event.Chunks, release func()) {
-	text := event.EncodePage(events, encode)
-	clear(events)
-	return text, readbudget.HoldEncodedPage(ctx, text.CountBytes())
+func encodePage(ctx context.Context, events []api.Event, encode event.EncodeFunc) (_ event.PendingPage, release func()) {
+	text := event.StartEncoding(events, encode, true)
+	return text, readbudget.HoldEncodedPage(ctx, text.ByteCount)
 }
 
 // writePage answers with an object that has "events" and the fields of summary.
