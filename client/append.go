@@ -23,6 +23,8 @@ type appendCall struct {
 	// older links the queue of an appendStream, and queuedBytes sums the requests up to this one.
 	older       *appendCall
 	queuedBytes atomic.Int64
+	// queuedAt is a duration since the creation of the node. The sender of a failed attempt can still read it.
+	queuedAt atomic.Int64
 }
 
 type appendOutcome struct {

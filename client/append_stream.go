@@ -74,6 +74,7 @@ func startAppendStream(session *session) *appendStream {
 // attempt sends call once and waits for its outcome. If ctx ends first, the stream keeps call.
 func (s *appendStream) attempt(ctx context.Context, call *appendCall) ([]api.AppendResult, error) {
 	call.ctx = ctx
+	call.queuedAt.Store(int64(time.Since(s.session.node.createdAt)))
 	if err := s.enqueue(call); err != nil {
 		return nil, err
 	}
@@ -171,6 +172,7 @@ func (s *appendStream) sendRequests(stream pb.Store_AppendStreamClient) {
 			if index+1 < len(calls) && len(batch)+len(calls[index+1].request) <= maxBatchBytes {
 				continue
 			}
+			batch = wire.AppendQueueDelay(batch, time.Since(s.session.node.createdAt)-time.Duration(call.queuedAt.Load()))
 			if stream.SendMsg(batch) != nil {
 				return
 			}

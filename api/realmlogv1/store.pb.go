@@ -470,8 +470,11 @@ func (x *AppendResponse) GetResults() []*AppendResult {
 
 // AppendBatch has at most 16 MiB and 50,000 nested messages.
 type AppendBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*AppendRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*AppendRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Optional: how long the newest request has waited in the client to be sent. It lets
+	// the node refuse a backlog that flow control hides from it, instead of serving it late.
+	QueueDelayMs  uint32 `protobuf:"varint,2,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +514,13 @@ func (x *AppendBatch) GetRequests() []*AppendRequest {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *AppendBatch) GetQueueDelayMs() uint32 {
+	if x != nil {
+		return x.QueueDelayMs
+	}
+	return 0
 }
 
 // AppendOutcome has either results or an error.
@@ -1986,9 +1996,10 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tduplicate\x18\x04 \x01(\bR\tduplicate\"E\n" +
 	"\x0eAppendResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.realmlog.v1.AppendResultR\aresults\"E\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.realmlog.v1.AppendResultR\aresults\"k\n" +
 	"\vAppendBatch\x126\n" +
-	"\brequests\x18\x01 \x03(\v2\x1a.realmlog.v1.AppendRequestR\brequests\"\x8a\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x1a.realmlog.v1.AppendRequestR\brequests\x12$\n" +
+	"\x0equeue_delay_ms\x18\x02 \x01(\rR\fqueueDelayMs\"\x8a\x01\n" +
 	"\rAppendOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x123\n" +
 	"\aresults\x18\x02 \x03(\v2\x19.realmlog.v1.AppendResultR\aresults\x12(\n" +

@@ -36,16 +36,16 @@ func (n *node) connectAPIs() {
 	n.backend = n.appendMeter
 }
 
-func (n *node) newAdmissionCheck() service.AdmissionCheck {
-	return n.appendMeter.CountRefusals(n.store.Consensus().CheckAdmission)
+func (n *node) newAdmission() service.Admission {
+	return service.Admission{CheckNode: n.store.Consensus().CheckAdmission, CountRefusals: n.appendMeter.CountRefusals}
 }
 
 func (n *node) serveGRPC(ctx context.Context) error {
 	options := slices.Insert(access.NewServerOptions(n.authority, kurrentapi.ListDiscoveryMethods()...), 0, kurrentapi.NewServerOption())
-	server := grpcapi.NewServer(grpcapi.Config{Backend: n.backend, CheckAdmission: n.newAdmissionCheck(), Builds: n.builds, Maintenance: n.maintenance}, options...)
+	server := grpcapi.NewServer(grpcapi.Config{Backend: n.backend, Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance}, options...)
 	kurrentapi.Register(server, n.backend, n.config.Realm)
 	context.AfterFunc(ctx, server.Stop)
-	return server.Serve(n.readBudget.WrapListener(socket.WrapListener(n.listeners.grpc)))
+	return server.Serve(n.readBudget.WrapListener(socket.WrapListener(n.listeners.grpc), selectConnectionLimit()))
 }
 
 func (n *node) serveHTTP(ctx context.Context) error {
@@ -56,13 +56,14 @@ func (n *node) serveHTTP(ctx context.Context) error {
 	if n.options.FaultInjection {
 		n.environment.addDebugRoutes(routes)
 	}
-	handler := httpapi.NewHandler(httpapi.Config{Backend: n.backend, CheckAdmission: n.newAdmissionCheck(), Builds: n.builds, Maintenance: n.maintenance, Routes: routes})
-	listener := n.readBudget.WrapListener(n.listeners.http)
+	handler := httpapi.NewHandler(httpapi.Config{Backend: n.backend, Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance, Routes: routes})
+	limited := n.readBudget.WrapListener(n.listeners.http, selectConnectionLimit())
+	listener := net.Listener(limited)
 	if tlsConfig := n.authority.ClientPortTLS(); tlsConfig != nil {
 		listener, handler = tls.NewListener(listener, tlsConfig), access.AuthenticateHTTP(n.authority, handler)
 	}
 	server := &http.Server{
-		Handler:           httpguard.ProtectNames(handler, n.authority.HasHostName, n.config.LocalMember().HTTPAddress),
+		Handler:           limitKeepAlives(limited, httpguard.ProtectNames(handler, n.authority.HasHostName, n.config.LocalMember().HTTPAddress)),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,

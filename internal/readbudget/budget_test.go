@@ -15,7 +15,7 @@ import (
 // startTestCall returns a call on a new connection.
 func startTestCall(t *testing.T, budget *Budget) (context.Context, *connection) {
 	socket, _ := net.Pipe()
-	owner := &connection{Conn: socket, budget: budget}
+	owner := &connection{releaseSlot: func() {}, Conn: socket, budget: budget}
 	ctx, endCall := StartCall(t.Context(), owner.LocalAddr())
 	t.Cleanup(endCall)
 	return ctx, owner

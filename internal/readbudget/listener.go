@@ -2,28 +2,54 @@ package readbudget
 
 import (
 	"net"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
 // WrapListener returns a listener whose connections charge their reads to b.
-func (b *Budget) WrapListener(inner net.Listener) net.Listener { return listener{inner, b} }
-
-type listener struct {
-	net.Listener
-	budget *Budget
+func (b *Budget) WrapListener(inner net.Listener, maxConnections int) *Listener {
+	l := &Listener{Listener: inner, budget: b, slots: make(chan struct{}, maxConnections), closed: make(chan struct{})}
+	l.signalClose = sync.OnceFunc(func() { close(l.closed) })
+	return l
 }
 
-func (l listener) Accept() (net.Conn, error) {
+// Listener has a limit of open connections. Further ones wait in the kernel's backlog.
+type Listener struct {
+	net.Listener
+	budget *Budget
+	// slots has an item for each open connection.
+	slots, closed chan struct{}
+	signalClose   func()
+}
+
+// IsNearlyFull reports whether seven eighths of the limit are in use.
+func (l *Listener) IsNearlyFull() bool { return len(l.slots)*8 >= cap(l.slots)*7 }
+
+// Close implements net.Listener.
+func (l *Listener) Close() error {
+	l.signalClose()
+	return l.Listener.Close()
+}
+
+// Accept implements net.Listener.
+func (l *Listener) Accept() (net.Conn, error) {
+	select {
+	case l.slots <- struct{}{}:
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+	releaseSlot := sync.OnceFunc(func() { <-l.slots })
 	accepted, err := l.Listener.Accept()
 	if err != nil {
+		releaseSlot()
 		return nil, err
 	}
 	if tcp, isTCP := accepted.(syscall.Conn); isTCP {
 		limitUnsentBytes(tcp)
 	}
-	return &connection{Conn: accepted, budget: l.budget}, nil
+	return &connection{Conn: accepted, budget: l.budget, releaseSlot: releaseSlot}, nil
 }
 
 // limitUnsentBytes keeps the kernel from buffering several MiB for a stalled client.
@@ -39,13 +65,15 @@ func limitUnsentBytes(tcp syscall.Conn) {
 
 type connection struct {
 	net.Conn
-	budget *Budget
+	budget      *Budget
+	releaseSlot func()
 	// The mutex of budget guards these.
 	heldBytes int
 	isClosed  bool
 }
 
 func (c *connection) Close() error {
+	defer c.releaseSlot()
 	defer c.budget.releaseConnection(c)
 	return c.Conn.Close()
 }

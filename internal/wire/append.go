@@ -2,6 +2,7 @@ package wire
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -17,24 +18,40 @@ const MaxNestedMessages = 50_000
 // nestingPath has the field numbers of AppendBatch.requests, AppendRequest.appends and StreamAppend.events.
 var nestingPath = []protowire.Number{1, 1, 4}
 
+// queueDelayField is the field number of AppendBatch.queue_delay_ms.
+const queueDelayField = 2
+
 // DecodeAppendBatch decodes data into batch, reusing its nested messages.
 func DecodeAppendBatch(data Encoded, batch *pb.AppendBatch) error {
 	batch.ResetVT()
 	return decodeBounded(data, nestingPath, batch)
 }
 
-// CountAppendRequests returns the count of requests in the AppendBatch data without decoding them, or 0 if data is malformed.
-func CountAppendRequests(data Encoded) (count int) {
-	for len(data) > 0 {
-		number, _, length := protowire.ConsumeField(data)
-		if length < 0 {
-			return 0
-		}
-		if data = data[length:]; number == nestingPath[0] {
-			count++
-		}
+// AppendQueueDelay sets queue_delay_ms in the AppendBatch batch.
+func AppendQueueDelay(batch Encoded, delay time.Duration) Encoded {
+	if delay < time.Millisecond {
+		return batch
 	}
-	return count
+	return protowire.AppendVarint(protowire.AppendTag(batch, queueDelayField, protowire.VarintType), uint64(delay.Milliseconds()))
+}
+
+// InspectAppendBatch reads the AppendBatch data without decoding its requests. Both results are 0 if data is malformed.
+func InspectAppendBatch(data Encoded) (requestCount int, queueDelay time.Duration) {
+	for len(data) > 0 {
+		number, wireType, length := protowire.ConsumeField(data)
+		switch {
+		case length < 0:
+			return 0, 0
+		case number == nestingPath[0]:
+			requestCount++
+		case number == queueDelayField && wireType == protowire.VarintType:
+			_, _, tagLength := protowire.ConsumeTag(data)
+			milliseconds, _ := protowire.ConsumeVarint(data[tagLength:])
+			queueDelay = time.Duration(uint32(milliseconds)) * time.Millisecond
+		}
+		data = data[length:]
+	}
+	return requestCount, queueDelay
 }
 
 func decodeBounded(data Encoded, path []protowire.Number, message fastUnmarshaler) error {

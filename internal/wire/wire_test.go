@@ -162,14 +162,19 @@ func TestTimeBoundsRoundUpToMicroseconds(t *testing.T) {
 func FuzzDecodeAppendBatch(f *testing.F) {
 	seed, err := EncodeAppend(nil, newPopulated[[]api.StreamAppend]())
 	require.NoError(f, err)
-	f.Add([]byte(seed))
+	f.Add([]byte(AppendQueueDelay(seed, time.Second)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var batch pb.AppendBatch
 		bound := countNestedMessages(data, nestingPath)
+		count, queueDelay := InspectAppendBatch(data)
 		if DecodeAppendBatch(data, &batch) != nil {
 			return
 		}
-		count := len(batch.Requests)
+		if count > 0 {
+			require.Len(t, batch.Requests, count)
+			require.EqualValues(t, batch.QueueDelayMs, queueDelay.Milliseconds())
+		}
+		count = len(batch.Requests)
 		for _, request := range batch.Requests {
 			_, _ = FromAppendRequest(request, nil)
 			for _, part := range request.Appends {

@@ -3,8 +3,11 @@ package interfaces
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -61,4 +64,23 @@ func TestOverloadedNodeRefusesAppendsAndStoresOnlyAcknowledgedOnes(t *testing.T)
 	require.NoError(t, writers.Wait())
 	require.EqualValues(t, acknowledgedCount.Load(), node.readHead(t)-head)
 	node.post(t, "/v1/streams/hq/afterwards", formatAppend(0, 1, "0"))
+}
+
+func TestMoreClientsThanFileDescriptorsAreAllServed(t *testing.T) {
+	t.Parallel()
+	const descriptorLimit = 300
+	launcher := filepath.Join(t.TempDir(), "launch-node")
+	script := fmt.Appendf(nil, "#!/bin/sh -e\nulimit -n %d\nexec %q \"$@\"\n", descriptorLimit, harness.BuildBinary(t))
+	// A process that a parallel test forks meanwhile would keep the file open for writing, and exec would fail.
+	syscall.ForkLock.RLock()
+	err := os.WriteFile(launcher, script, 0o700)
+	syscall.ForkLock.RUnlock()
+	require.NoError(t, err)
+	node := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 1}, Executable: launcher}).Node("hq-1")
+	for index := range 2 * descriptorLimit {
+		// Each client keeps its connection unless the node closes it.
+		through := connections{node: node, http: &http.Client{Transport: &http.Transport{}, Timeout: harness.Timeout}}
+		defer through.http.CloseIdleConnections()
+		require.NoError(t, through.appendWithHTTP("hq/a", api.NewEvent{ID: fmt.Sprint(index), Type: "T", Data: []byte("0")}))
+	}
 }

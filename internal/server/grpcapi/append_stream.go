@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,6 +23,10 @@ const (
 	scratchLifetimeBytes = 8 << 20
 	// maxGroupWeight is the count of results from which a group of requests is started.
 	maxGroupWeight = 256
+	// A client whose requests wait longer than maxQueueDelay before they are sent is limited to
+	// minBackloggedCount unanswered ones. A client on a slow link has fewer, so it is not refused.
+	maxQueueDelay      = 40 * time.Millisecond
+	minBackloggedCount = 1024
 	// The tag of a request has its sequence number, and its weight in the low weightBits.
 	weightBits = 14
 	_          = uint(1<<weightBits - 1 - api.MaxAppendEvents)
@@ -35,7 +40,7 @@ const (
 type appendStream struct {
 	stream       pb.Store_AppendStreamServer
 	backend      service.Backend
-	admission    service.AdmissionCheck
+	admission    service.Admission
 	resultBudget *semaphore.Weighted
 	// outcomesReady is signaled when outcomes becomes non-empty.
 	outcomesReady chan struct{}
@@ -47,9 +52,10 @@ type appendStream struct {
 	// outcomes is an AppendOutcomeBatch.
 	outcomes       wire.Encoded
 	outcomesWeight int64
+	answeredCount  uint64
 }
 
-func newAppendStream(stream pb.Store_AppendStreamServer, backend service.Backend, admission service.AdmissionCheck) *appendStream {
+func newAppendStream(stream pb.Store_AppendStreamServer, backend service.Backend, admission service.Admission) *appendStream {
 	return &appendStream{
 		stream:        stream,
 		backend:       backend,
@@ -115,8 +121,8 @@ func (s *appendStream) receiveBatches() error {
 }
 
 func (s *appendStream) startBatch(scratch *requestScratch) error {
-	if count := wire.CountAppendRequests(scratch.buffer.Encoded); count > 0 && count <= maxUnansweredResults {
-		if refusal := s.admission.AdmitAppends(count); refusal != nil {
+	if count, queueDelay := wire.InspectAppendBatch(scratch.buffer.Encoded); count > 0 && count <= maxUnansweredResults {
+		if refusal := s.admission.AdmitAppends(count, queueDelay > maxQueueDelay && s.countUnanswered() >= minBackloggedCount); refusal != nil {
 			return s.refuseRequests(count, refusal)
 		}
 	}
@@ -132,6 +138,12 @@ func (s *appendStream) startBatch(scratch *requestScratch) error {
 		s.nextSequence, requests = s.nextSequence+uint64(count), requests[count:]
 	}
 	return nil
+}
+
+func (s *appendStream) countUnanswered() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.nextSequence - s.answeredCount
 }
 
 func (s *appendStream) refuseRequests(count int, refusal error) error {
@@ -180,6 +192,7 @@ func (s *appendStream) addOutcome(tag uint64, results []api.AppendResult, err er
 	s.mutex.Lock()
 	wasEmpty := len(s.outcomes) == 0
 	s.outcomes = s.encoder.AppendOutcome(s.outcomes, tag>>weightBits, results, err)
+	s.answeredCount++
 	s.outcomesWeight += int64(tag & (1<<weightBits - 1))
 	s.mutex.Unlock()
 	if wasEmpty {

@@ -17,10 +17,10 @@ import (
 // Config has what a server serves.
 type Config struct {
 	Backend service.Backend
-	// CheckAdmission, Builds and Maintenance are optional.
-	CheckAdmission service.AdmissionCheck
-	Builds         api.Builds
-	Maintenance    api.Maintenance
+	// Admission, Builds and Maintenance are optional.
+	Admission   service.Admission
+	Builds      api.Builds
+	Maintenance api.Maintenance
 }
 
 // receiveWindowBytes bounds the unread bytes of a stream. A fixed window avoids
@@ -45,7 +45,7 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: time.Minute}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 4 * time.Second, PermitWithoutStream: true}),
 	}, options...)...)
-	store := storeServer{backend: config.Backend, admission: config.CheckAdmission}
+	store := storeServer{backend: config.Backend, admission: config.Admission}
 	server.RegisterService(describeStoreService(store), store)
 	pb.RegisterAdminServer(server, adminServer{admin: config.Backend})
 	if config.Maintenance != nil {

@@ -54,7 +54,7 @@ func (b *countingBackend) ReadEvents(_ context.Context, request api.ReadEventsRe
 // connectStandardClient returns a client with gRPC's own codec, as in another language.
 func connectStandardClient(t *testing.T, backend service.Backend) pb.StoreClient {
 	listener := bufconn.Listen(64 << 10)
-	server := grpcapi.NewServer(grpcapi.Config{Backend: backend})
+	server := grpcapi.NewServer(grpcapi.Config{Backend: backend, Admission: service.Admission{CheckNode: func() error { return nil }, CountRefusals: func(int) {}}})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	connection, err := grpc.NewClient("passthrough:///memory", grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10),
@@ -99,6 +99,28 @@ func TestAppendsOfOneBatchHaveIndependentOutcomesAlsoAfterHalfClose(t *testing.T
 	require.EqualValues(t, 7, outcomes[2].Results[0].Position)
 	_, err = stream.Recv()
 	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestDelayedBatchIsRefusedOnlyBehindManyUnansweredAppends(t *testing.T) {
+	const unansweredCount = 2000
+	backend := &countingBackend{delayed: make(chan api.AppendCallback, unansweredCount)}
+	stream, err := connectStandardClient(t, backend).AppendStream(t.Context())
+	require.NoError(t, err)
+	appendAfterDelay := func(queueDelayMilliseconds uint32) *pb.AppendOutcome {
+		require.NoError(t, stream.Send(&pb.AppendBatch{Requests: []*pb.AppendRequest{newRequest("a/b")}, QueueDelayMs: queueDelayMilliseconds}))
+		batch, err := stream.Recv()
+		require.NoError(t, err)
+		return batch.Outcomes[0]
+	}
+	require.Nil(t, appendAfterDelay(5000).Error)
+	require.NoError(t, stream.Send(&pb.AppendBatch{Requests: slices.Repeat([]*pb.AppendRequest{newRequest("a/delayed")}, unansweredCount)}))
+	refused := appendAfterDelay(5000)
+	require.EqualValues(t, api.CodeOverloaded, refused.GetError().GetCode())
+	require.EqualValues(t, unansweredCount+1, refused.Sequence)
+	accepted := appendAfterDelay(1)
+	require.Nil(t, accepted.Error)
+	require.EqualValues(t, unansweredCount+2, accepted.Sequence)
+	require.EqualValues(t, unansweredCount+2, backend.callCount.Load())
 }
 
 func TestClientThatReadsNoOutcomesIsThrottled(t *testing.T) {

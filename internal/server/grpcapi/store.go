@@ -15,11 +15,11 @@ import (
 type storeServer struct {
 	pb.UnimplementedStoreServer
 	backend   service.Backend
-	admission service.AdmissionCheck
+	admission service.Admission
 }
 
 func (s storeServer) serveAppend(_ any, stream grpc.ServerStream) error {
-	if err := s.admission.AdmitAppends(1); err != nil {
+	if err := s.admission.AdmitAppends(1, false); err != nil {
 		return wire.ToStatusError(err)
 	}
 	request := new(pb.AppendRequest)

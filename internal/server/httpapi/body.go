@@ -52,7 +52,7 @@ func (h *handler) withBody(handle bodyHandlerFunc) handlerFunc {
 func (h *handler) withAdmission(handle bodyHandlerFunc) handlerFunc {
 	handleAdmitted := h.withBody(handle)
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		refusal := h.admission.AdmitAppends(1)
+		refusal := h.admission.AdmitAppends(1, false)
 		if refusal == nil {
 			return handleAdmitted(writer, request)
 		}

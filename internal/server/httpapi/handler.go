@@ -18,10 +18,10 @@ import (
 // Config has what a handler serves.
 type Config struct {
 	Backend service.Backend
-	// CheckAdmission, Builds and Maintenance are optional.
-	CheckAdmission service.AdmissionCheck
-	Builds         api.Builds
-	Maintenance    api.Maintenance
+	// Admission, Builds and Maintenance are optional.
+	Admission   service.Admission
+	Builds      api.Builds
+	Maintenance api.Maintenance
 	// Routes are further handlers, such as metrics, by http.ServeMux pattern.
 	Routes map[string]http.Handler
 }
@@ -51,7 +51,7 @@ func (m methods) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 type handler struct {
 	backend   service.Backend
-	admission service.AdmissionCheck
+	admission service.Admission
 	mux       *http.ServeMux
 	// bodyBudget bounds the memory of the request bodies in progress.
 	bodyBudget *semaphore.Weighted
@@ -60,7 +60,7 @@ type handler struct {
 // NewHandler returns the handler of a node's HTTP port. It must not be mounted
 // on an http.ServeMux, which would redirect stream names that contain "//" or "..".
 func NewHandler(config Config) http.Handler {
-	h := &handler{backend: config.Backend, admission: config.CheckAdmission, mux: http.NewServeMux(), bodyBudget: semaphore.NewWeighted(maxTotalBodyBytes)}
+	h := &handler{backend: config.Backend, admission: config.Admission, mux: http.NewServeMux(), bodyBudget: semaphore.NewWeighted(maxTotalBodyBytes)}
 	routes := map[string]http.Handler{
 		"/":                     http.HandlerFunc(serveNotFound),
 		"/v1/":                  http.HandlerFunc(serveNotFound),

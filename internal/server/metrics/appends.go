@@ -67,15 +67,9 @@ func (m *AppendMeter) AppendAsync(ctx context.Context, requests []event.AppendRe
 	})
 }
 
-// CountRefusals returns check, extended to count the appends that it refuses.
-func (m *AppendMeter) CountRefusals(check func() error) service.AdmissionCheck {
-	return func(appendCount int) error {
-		err := check()
-		if err != nil {
-			m.outcomes.WithLabelValues(string(api.CodeOf(err))).Add(float64(appendCount))
-		}
-		return err
-	}
+// CountRefusals counts appends that service.Admission has refused.
+func (m *AppendMeter) CountRefusals(appendCount int) {
+	m.outcomes.WithLabelValues(string(api.CodeOverloaded)).Add(float64(appendCount))
 }
 
 func (m *AppendMeter) recordOutcome(start time.Duration, results []api.AppendResult, err error) {

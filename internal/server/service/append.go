@@ -14,18 +14,6 @@ const (
 	forwardOverheadBytes = 8 << 10
 )
 
-// AdmissionCheck returns a refusal for appendCount appends that have not been decoded, or nil
-// to let them proceed. Decoding them first would take much of an overloaded node's time.
-type AdmissionCheck func(appendCount int) error
-
-// AdmitAppends calls c, unless that is nil.
-func (c AdmissionCheck) AdmitAppends(appendCount int) error {
-	if c == nil {
-		return nil
-	}
-	return c(appendCount)
-}
-
 // Append implements api.Store.
 func (s *Service) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
 	if err := ctx.Err(); err != nil {
