@@ -88,3 +88,8 @@ test-browser:
 .PHONY: bench-interfaces
 bench-interfaces:
 	@go test ./test/interfaces -run '^$$' -bench Interfaces -benchtime 1x $(INTERFACES_FLAGS)
+
+# Runs nodes with 4 cores and 2 GiB in new cgroups below the directory CGROUP.
+.PHONY: bench-memory
+bench-memory:
+	@go test ./test/interfaces -run '^$$' -bench MemoryLimit -benchtime 1x -memory-cgroup $(or $(CGROUP),$(error CGROUP must name a cgroup directory))
