@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/internal/codec"
@@ -56,21 +57,9 @@ func DecodePayload(data []byte) (Payload, error) {
 		return Payload{}, err
 	}
 	payload := Payload{Time: time.UnixMicro(reader.Varint()).UTC()}
-	// The first pass counts, so that Commands is allocated once.
-	commandCount := 0
-	for counter := *reader; counter.Len() > 0; {
-		batch := readBatchHeader(&counter)
-		for range batch.CommandCount {
-			counter.Bytes()
-		}
-		commandCount += batch.CommandCount
-	}
-	if commandCount > 0 {
-		payload.Commands = make([][]byte, 0, commandCount)
-	}
 	for reader.Len() > 0 {
 		batch := readBatchHeader(reader)
-		payload.Batches = append(payload.Batches, batch)
+		payload.Batches, payload.Commands = append(payload.Batches, batch), slices.Grow(payload.Commands, batch.CommandCount)
 		for range batch.CommandCount {
 			payload.Commands = append(payload.Commands, reader.Bytes())
 		}
