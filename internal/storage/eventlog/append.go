@@ -3,10 +3,8 @@ package eventlog
 import (
 	"cmp"
 	"fmt"
-	"hash"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/vfs"
 )
 
@@ -14,9 +12,7 @@ import (
 // is written, until all of its input has been accepted.
 type transaction struct {
 	next   state
-	hasher hash.Hash
-	// hashedBytes is the length of the prefix of next.tail.rows that hasher has consumed.
-	hashedBytes int
+	hasher *tailHasher
 	// encoded has the new sealed blocks, and extents their offsets within it.
 	encoded []byte
 	extents []extent
@@ -96,7 +92,6 @@ func (l *Log) runTransaction(build func(*transaction) error) error {
 	t := transactions.get()
 	defer t.release()
 	t.next, t.hasher, l.hasher = *l.state.Load(), l.hasher, nil
-	t.hashedBytes = len(t.next.tail.rows)
 	if err := build(t); err != nil {
 		return err
 	}
@@ -112,13 +107,10 @@ func (l *Log) runTransaction(build func(*transaction) error) error {
 }
 
 func (t *transaction) updateEnd() {
-	tail := &t.next.tail
 	if t.hasher == nil {
-		t.hasher = tail.newHasher()
-	} else {
-		t.hasher.Write(tail.rows[t.hashedBytes:])
+		t.hasher = new(tailHasher)
 	}
-	t.hashedBytes, t.next.end = len(tail.rows), tail.sumMark(t.hasher)
+	t.next.end = deferMark(&t.next.tail, t.hasher)
 }
 
 func (t *transaction) appendRow(view *row) {
@@ -141,30 +133,30 @@ func (t *transaction) addEncoded(extended []byte, header Header) {
 	t.encoded = extended
 }
 
-func (t *transaction) startTail(previous event.Mark) {
+func (t *transaction) startTail(previous lazyMark) {
 	t.next.tail, t.next.end, t.hasher = Block{previous: previous, columns: AllColumns}, previous, nil
 }
 
 func (t *transaction) appendSealed(raw []byte, header Header, verifyChain bool) error {
-	if err := checkChain(header.Previous, t.next.tail.previous); err != nil {
+	if err := checkChain(header.Previous, t.next.tail.previous.resolve()); err != nil {
 		return err
 	}
 	if header.End.Position <= t.next.end.Position {
 		return fmt.Errorf("%w: block %v ends within the tail, which ends at %d", ErrChainMismatch, header.Range(), t.next.end.Position)
 	}
 	if verifyChain {
-		if err := header.verifySealed(t.next.end); err != nil {
+		if err := header.verifySealed(t.next.end.resolve()); err != nil {
 			return err
 		}
 	}
 	t.encodePending()
 	t.addEncoded(append(t.encoded, raw...), header)
-	t.startTail(header.End)
+	t.startTail(wrapMark(header.End))
 	return nil
 }
 
 func (t *transaction) appendFragment(header Header) error {
-	if err := checkChain(header.Previous, t.next.end); err != nil {
+	if err := checkChain(header.Previous, t.next.end.resolve()); err != nil {
 		return err
 	}
 	fragment := scratchBlocks.get()
@@ -179,7 +171,7 @@ func (t *transaction) appendFragment(header Header) error {
 	}
 	t.updateEnd()
 	t.encodePending()
-	return checkChain(header.End, t.next.end)
+	return checkChain(header.End, t.next.end.resolve())
 }
 
 // writeBlocks writes the sealed blocks of t to the active segment in one call.

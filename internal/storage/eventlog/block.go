@@ -143,7 +143,7 @@ func sliceOrNil(data []byte, start, end int) []byte {
 // snapshot of the unsealed tail.
 type Block struct {
 	// previous is the mark before the first event.
-	previous event.Mark
+	previous lazyMark
 	// rows and rowEnds are append-only, so a copy of the struct is a snapshot.
 	rows    []byte
 	rowEnds []uint32
@@ -255,8 +255,8 @@ func (b *Block) slicePrefix(last api.Position) *Block {
 
 // newHasher returns the state of the chain hash after the last event.
 func (b *Block) newHasher() hash.Hash {
-	hasher := sha256.New()
-	hasher.Write(b.previous.Hash[:])
+	hasher, previous := sha256.New(), b.previous.resolve()
+	hasher.Write(previous.Hash[:])
 	hasher.Write(b.rows)
 	return hasher
 }
@@ -264,7 +264,7 @@ func (b *Block) newHasher() hash.Hash {
 // sumMark returns the mark of the last event. hasher must have consumed all rows.
 func (b *Block) sumMark(hasher hash.Hash) event.Mark {
 	if b.Len() == 0 {
-		return b.previous
+		return b.previous.resolve()
 	}
 	return event.Mark{Position: b.Last(), Hash: event.ChainHash(hasher.Sum(nil))}
 }

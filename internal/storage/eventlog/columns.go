@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/internal/codec"
-	"github.com/kolvana/realmlog/internal/memory"
 )
 
 // columnSet has the fields of the events of one block, by column.
@@ -48,11 +47,6 @@ func encodeSections(buffer []byte, block *Block, startIndex int) []byte {
 	var view row
 	for index := range count {
 		block.readRow(startIndex+index, &view)
-		// Another core has written the rows, and the passes over single columns would each miss the cache.
-		const prefetchDistance, maxPrefetchedBytes = 6, 512
-		if index+prefetchDistance < count {
-			memory.PrefetchBytes(block.sliceRow(startIndex+index+prefetchDistance), maxPrefetchedBytes)
-		}
 		e.flags[index], e.micros[index], e.versions[index] = view.flags, view.micros, view.version
 		e.streams[index], e.types[index], e.ids[index] = view.stream, view.eventType, view.id
 		e.metadata[index], e.data[index] = view.metadata, view.data

@@ -113,7 +113,7 @@ func (h Header) decodeInto(block *Block, columns Columns) error {
 
 // decodeSelected is decodeInto for some events. Their rows are adjacent, so block reports wrong positions.
 func (h Header) decodeSelected(block *Block, columns Columns, selected *selection) error {
-	block.previous, block.columns = h.Previous, columns|Headers
+	block.previous, block.columns = wrapMark(h.Previous), columns|Headers
 	if err := decodeSections(block, h.sections, int(h.End.Position-h.Previous.Position), selected); err != nil {
 		return fmt.Errorf("%w: block %v: %w", codec.ErrCorrupt, h.Range(), err)
 	}

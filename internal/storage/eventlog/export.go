@@ -42,10 +42,12 @@ func (l *Log) exportFragment(current *state, buffer []byte, positions Range) ([]
 		return buffer, 0, err
 	}
 	block = block.slicePrefix(min(block.Last(), positions.Last))
-	header := Header{Previous: block.slicePrefix(positions.First - 1).computeMark(), End: current.end}
+	header := Header{Previous: block.slicePrefix(positions.First - 1).computeMark()}
 	// A whole pending block is exported as it will be stored.
 	header.IsSealed = positions.First == block.First() && block.isFullAt(block.Len())
-	if block.Last() != current.end.Position {
+	if block.Last() == current.end.Position {
+		header.End = current.end.resolve()
+	} else {
 		header.End = block.computeMark()
 	}
 	return encodeBlock(buffer, block, header), block.Last(), nil

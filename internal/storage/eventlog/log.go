@@ -5,7 +5,6 @@ package eventlog
 import (
 	"errors"
 	"fmt"
-	"hash"
 	"io/fs"
 	"math"
 	"slices"
@@ -67,8 +66,8 @@ type Log struct {
 	encodeMutex sync.Mutex
 	// writeMutex guards the next three fields, segment writes and the replacement of state.
 	writeMutex sync.Mutex
-	// hasher has consumed the rows of the tail, or is nil.
-	hasher              hash.Hash
+	// hasher belongs to the tail, or is nil. A failed transaction drops it, because it may have consumed discarded rows.
+	hasher              *tailHasher
 	ungroupedBlockCount int
 	encoderTimer        *time.Timer
 	// layoutMutex is held shared while reading segments, and exclusively while
@@ -86,12 +85,12 @@ type state struct {
 	// pending has the full blocks between the segments and tail.
 	pending []*Block
 	tail    Block
-	end     event.Mark
+	end     lazyMark
 }
 
 func (s *state) activeStart() api.Position { return s.segmentStarts[len(s.segmentStarts)-1] }
 
-func (s *state) sealedEnd() api.Position { return s.sealedMark().Position }
+func (s *state) sealedEnd() api.Position { return s.findMemoryBlock(0).previous.Position }
 
 // countSegments returns the count of segments that start at or before position.
 func (s *state) countSegments(position api.Position) int {

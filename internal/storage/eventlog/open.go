@@ -68,7 +68,7 @@ func (l *Log) recoverState() error {
 	if err := l.recoverBlocks(recovered); err != nil {
 		return err
 	}
-	recovered.end = recovered.tail.computeMark()
+	recovered.end = wrapMark(recovered.tail.computeMark())
 	l.state.Store(recovered)
 	for _, start := range recovered.segmentStarts {
 		if _, exists := slices.BinarySearch(names, filepath.Base(l.formatSegmentPath(start))); !exists && start <= recovered.sealedEnd() {
@@ -122,8 +122,8 @@ func (l *Log) recoverBlocks(recovered *state) error {
 		}
 		var index segmentIndex
 		for _, block := range blocks {
-			if block.header.Previous == recovered.tail.previous {
-				recovered.tail = Block{previous: block.header.End, columns: AllColumns}
+			if block.header.Previous == recovered.tail.previous.resolve() {
+				recovered.tail = Block{previous: wrapMark(block.header.End), columns: AllColumns}
 				if err := l.rewriteFile(l.formatSegmentPath(starts[number]), block.offset, block.toExtent().endOffset()); err != nil {
 					return err
 				}

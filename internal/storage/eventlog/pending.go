@@ -29,12 +29,12 @@ func (s *state) findMemoryBlock(position api.Position) *Block {
 }
 
 // sealedMark returns the mark of the last event that is in a segment.
-func (s *state) sealedMark() event.Mark { return s.findMemoryBlock(0).previous }
+func (s *state) sealedMark() event.Mark { return s.findMemoryBlock(0).previous.resolve() }
 
 // encodePending moves the pending blocks of t.next to t.encoded.
 func (t *transaction) encodePending() {
 	for _, block := range t.next.pending {
-		header := Header{Previous: block.previous, End: t.next.findMemoryBlock(block.Last() + 1).previous, IsSealed: true}
+		header := Header{Previous: block.previous.resolve(), End: t.next.findMemoryBlock(block.Last() + 1).previous.resolve(), IsSealed: true}
 		t.addEncoded(encodeBlock(t.encoded, block, header), header)
 	}
 	if count := len(t.next.pending); count > 0 {
@@ -93,7 +93,7 @@ func (l *Log) storeCurrentState() (*state, error) {
 		if len(current.pending) == 0 {
 			return current, nil
 		}
-		if mark := current.sealedMark(); mark.Position >= end {
+		if mark := wrapMark(current.sealedMark()); mark.Position >= end {
 			stored := *current
 			stored.pending, stored.tail, stored.end = nil, Block{previous: mark, columns: AllColumns}, mark
 			return &stored, nil

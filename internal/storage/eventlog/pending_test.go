@@ -103,3 +103,27 @@ func TestSyncCoversEarlierAppendsDuringBackgroundEncoding(t *testing.T) {
 	require.NoError(t, log.VerifyChain(t.Context()))
 	require.Empty(t, log.Damaged())
 }
+
+func TestMarksAreTheSameWhoeverComputesThemFirst(t *testing.T) {
+	events := eventlogtest.GenerateSensorEvents(1, 6000)
+	reference := eventlogtest.OpenLog(t, vfs.NewMemory(), events...)
+	_, log := openBackgroundLog(t)
+	var readers errgroup.Group
+	for batch := range slices.Chunk(events, 64) {
+		refused := eventlogtest.GenerateSensorEvents(1, 2)
+		refused[0].Position, refused[1].Position = batch[0].Position, 0
+		require.ErrorIs(t, log.Append(refused), eventlog.ErrOutOfRange)
+		require.NoError(t, log.Append(batch))
+		for _, position := range []api.Position{log.End(), log.End() - 1} {
+			expected := readMark(t, reference, position)
+			readers.Go(func() error {
+				actual, err := log.MarkAt(position)
+				assert.Equal(t, expected, actual)
+				return err
+			})
+		}
+	}
+	require.NoError(t, readers.Wait())
+	syncLog(t, log)
+	require.NoError(t, log.VerifyChain(t.Context()))
+}

@@ -199,7 +199,7 @@ func (l *Log) MarkAt(position api.Position) (event.Mark, error) {
 
 func (l *Log) readMark(current *state, position api.Position) (event.Mark, error) {
 	if position == current.end.Position {
-		return current.end, nil
+		return current.end.resolve(), nil
 	}
 	tail, err := l.readTailAt(current, position)
 	if err != nil {
@@ -224,7 +224,7 @@ func (l *Log) readTailAt(current *state, position api.Position) (*Block, error) 
 	extents, err := l.locateBlocks(current, position)
 	if err == nil && extents[0].Last == position {
 		err = l.useHeader(current, extents[0], func(header Header) error {
-			empty.previous = header.End
+			empty.previous = wrapMark(header.End)
 			return nil
 		})
 		if err == nil {

@@ -31,7 +31,7 @@ func appendTailRecord(buffer []byte, mark event.Mark, rows []byte) []byte {
 // encodeTailFile returns a whole tail file. Its first record has no rows and
 // fits in one sector, so overwriting it is atomic.
 func encodeTailFile(tail *Block, end event.Mark) []byte {
-	return appendTailRecord(appendTailRecord(nil, tail.previous, nil), end, tail.rows)
+	return appendTailRecord(appendTailRecord(nil, tail.previous.resolve(), nil), end, tail.rows)
 }
 
 // decodeTailFile returns the events and the length of the valid prefix of a tail
@@ -48,7 +48,7 @@ func decodeTailFile(data []byte) (tail Block, validBytes int, err error) {
 		reader, extended := codec.NewReader(payload), tail
 		mark, rows := event.ReadMark(reader), reader.Raw(reader.Len())
 		if validBytes == 0 {
-			extended.previous = mark
+			extended.previous = wrapMark(mark)
 			hasher = extended.newHasher()
 		}
 		hasher.Write(rows)
@@ -131,9 +131,9 @@ func (l *Log) syncTail(file vfs.File, current *state) error {
 	var data []byte
 	tail, offset := &current.tail, l.synced.tailBytes
 	if offset == 0 || size < offset || l.synced.sealedEnd != current.sealedEnd() {
-		data, offset = encodeTailFile(tail, current.end), 0
+		data, offset = encodeTailFile(tail, current.end.resolve()), 0
 	} else if l.synced.end != current.end.Position {
-		data = appendTailRecord(nil, current.end, tail.rows[tail.findRowOffset(int(l.synced.end-current.sealedEnd())):])
+		data = appendTailRecord(nil, current.end.resolve(), tail.rows[tail.findRowOffset(int(l.synced.end-current.sealedEnd())):])
 	}
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err

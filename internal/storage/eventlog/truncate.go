@@ -30,7 +30,7 @@ func (l *Log) Truncate(after api.Position) error {
 	}
 	// The new tail file comes first: it has the remaining events of the block
 	// that is split, and it declares all later blocks unsynced.
-	data := encodeTailFile(&next.tail, next.end)
+	data := encodeTailFile(&next.tail, next.end.resolve())
 	if err := l.replaceTailFile(data); err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (l *Log) buildTruncatedState(after api.Position) (*state, error) {
 		generation:    l.cache.lastGeneration.Add(1),
 		segmentStarts: slices.Clip(current.segmentStarts[:current.countSegments(lastSealed)]),
 		activeIndex:   index, activeBytes: index.findEndOffset(),
-		tail: *tail, end: tail.computeMark(),
+		tail: *tail, end: wrapMark(tail.computeMark()),
 	}, nil
 }
 
