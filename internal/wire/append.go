@@ -188,9 +188,7 @@ func (e *OutcomeEncoder) AppendOutcome(batch Encoded, sequence uint64, results [
 	}
 	size := outcome.SizeVT()
 	batch = protowire.AppendVarint(protowire.AppendTag(batch, outcomesField, protowire.BytesType), uint64(size))
-	batch = slices.Grow(batch, size)[:len(batch)+size]
-	_, _ = outcome.MarshalToSizedBufferVT(batch) // It fills the end of batch, and no field of an outcome can fail.
-	return batch
+	return appendMessage(batch, size, outcome.MarshalToSizedBufferVT)
 }
 
 // FromOutcome converts outcome. The caller sets Stream in each result.
