@@ -71,8 +71,10 @@ func (x *Index) evictFilters() {
 }
 
 func (x *Index) logFilterBudget() {
-	slog.Warn("index filters exceed their memory budget, so appends to old streams read from disk; more memory avoids that",
-		"directory", x.directory, "budget_bytes", x.resources.options.FilterBytes)
+	x.resources.filterBudgetLog.Do(func() {
+		slog.Warn("index filters exceed their memory budget, so appends to old streams read from disk; more memory avoids that",
+			"directory", x.directory, "budget_bytes", x.resources.options.FilterBytes)
+	})
 }
 
 // loadFilters makes the filters within the budget resident. A damaged run becomes a gap.

@@ -68,6 +68,7 @@ func BenchmarkIDs(b *testing.B) {
 	b.ReportMetric(float64(flushTime)/float64(source.end), "flush-ns/event")
 	b.ReportMetric(float64(mergeTime)/float64(source.end), "merge-ns/event")
 	b.ReportMetric(measureMisses(b, x, 500_000), "warm-miss-ns")
+	requireIDs(b, x, 1+source.end/100_000)
 	var diskBytes, unfilteredCount int
 	visitRuns(x.spans, func(r *run) {
 		if diskBytes += (r.countPages() + 1) * pageBytes; !r.idFilter.isResident() {

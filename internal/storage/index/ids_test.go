@@ -74,8 +74,9 @@ func countResidentFilterBytes(x *Index) (byteCount int) {
 	return byteCount
 }
 
-func requireAllIDs(t *testing.T, x *Index) {
-	for position := api.Position(1); position <= x.End(); position++ {
+// requireIDs looks up the ID of every stride-th event of appendIDs.
+func requireIDs(t require.TestingT, x *Index, stride api.Position) {
+	for position := api.Position(1); position <= x.End(); position += stride {
 		lookups := []Lookup{NewLookup(onlyStream, hashPosition(position))}
 		x.LookUp(lookups)
 		ranges, err := x.FindID(hashPosition(position))
@@ -96,7 +97,7 @@ func TestFiltersStayWithinBudgetAndAllIDsAreFound(t *testing.T) {
 		repeatStep(t, x.Maintain)
 		require.LessOrEqual(t, countResidentFilterBytes(x), filterBytes)
 	}
-	requireAllIDs(t, x)
+	requireIDs(t, x, 1)
 	source.end = x.End()
 	x.Close()
 
@@ -104,7 +105,7 @@ func TestFiltersStayWithinBudgetAndAllIDsAreFound(t *testing.T) {
 	require.NoError(t, err)
 	defer x.Close()
 	require.InDelta(t, 5*memtableEvents*smallRunBitsPerKey/8, countResidentFilterBytes(x), 500, "the two smallest ID filters are resident")
-	requireAllIDs(t, x)
+	requireIDs(t, x, 1)
 	lookups := []Lookup{NewLookup(onlyStream, 0), NewLookup("site-01/new", 0)}
 	x.LookUp(lookups)
 	require.False(t, lookups[0].IsIDAbsent, "an unfiltered run has the stream")
@@ -143,4 +144,26 @@ func TestOnlyUnfilteredRunsAreMergedBeyondEventLimit(t *testing.T) {
 	} {
 		require.Empty(t, selectInputs(configure), name)
 	}
+}
+
+func TestRunBeyondEventLimitOpensWithoutIDFilter(t *testing.T) {
+	fs, source := vfs.NewMemory(), &countingSource{}
+	options := Options{Resources: NewResources(ResourceOptions{}), IndexIDs: true}
+	x, err := Open(fs, "index", source, options)
+	require.NoError(t, err)
+	appendIDs(x, 2000)
+	// The extent alone selects the layout, so the run need not have all its events.
+	source.end = maxRunEvents + 1
+	created, err := x.createRun(extent{1, source.end}, x.spans[0].(*memtable))
+	require.NoError(t, err)
+	created.release()
+	x.Close()
+
+	x, err = Open(fs, "index", source, options)
+	require.NoError(t, err)
+	defer x.Close()
+	require.Less(t, countResidentFilterBytes(x), pageBytes)
+	ranges, err := x.FindID(hashPosition(600))
+	require.NoError(t, err)
+	require.Equal(t, []IDRange{{First: 513, Last: 1024}}, ranges)
 }

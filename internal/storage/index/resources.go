@@ -51,6 +51,7 @@ type Resources struct {
 	activeBytes, frozenBytes atomic.Int64
 	workAdded                notify.Broadcaster
 	failureLog               rate.Sometimes
+	filterBudgetLog          rate.Sometimes
 	// isStopping aborts the writing of runs while Run waits for its workers.
 	isStopping atomic.Bool
 
@@ -77,7 +78,7 @@ func NewResources(options ResourceOptions) *Resources {
 		options: options, maxFrozenBytes: max(options.MemtableBytes, 256<<20),
 		pages:      newCache[pageKey, []byte](int(options.PageCacheBytes/pageBytes), nil),
 		files:      newCache(options.MaxOpenFiles, func(_ *run, file vfs.File) { _ = file.Close() }),
-		failureLog: rate.Sometimes{Interval: time.Minute},
+		failureLog: rate.Sometimes{Interval: time.Minute}, filterBudgetLog: rate.Sometimes{Interval: time.Hour},
 	}
 }
 
