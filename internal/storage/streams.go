@@ -20,10 +20,10 @@ func (l *Log) FindEvent(stream, id string) (api.Event, bool, error) {
 	l.resolveLimit(l.End())
 	id = api.CanonicalEventID(id)
 	ranges, err := l.index.FindID(l.source.hashID(stream, id))
-	var position api.Position
-	for ; err == nil && position == 0 && len(ranges) > 0; ranges = ranges[1:] {
-		position, err = l.scanForID(ranges[0], stream, id)
+	if err != nil {
+		return api.Event{}, false, err
 	}
+	position, err := l.scanForID(ranges, stream, id)
 	if err != nil || position == 0 {
 		return api.Event{}, false, err
 	}
@@ -34,14 +34,19 @@ func (l *Log) FindEvent(stream, id string) (api.Event, bool, error) {
 	return block.Event(int(position - block.First())), true, nil
 }
 
-// scanForID returns the position in remaining of the event of stream that has canonicalID, or 0.
-func (l *Log) scanForID(remaining index.IDRange, stream, canonicalID string) (position api.Position, err error) {
-	for err == nil && position == 0 && remaining.First <= remaining.Last {
-		err = l.VisitBlock(remaining.First, eventlog.Headers|eventlog.IDs, func(block *eventlog.Block) {
-			for ; position == 0 && remaining.First <= min(remaining.Last, block.Last()); remaining.First++ {
-				row := int(remaining.First - block.First())
+// scanForID returns the position of the event of stream that has canonicalID, or 0.
+// It consumes ranges, and decodes each of their blocks once.
+func (l *Log) scanForID(ranges []index.IDRange, stream, canonicalID string) (position api.Position, err error) {
+	slices.SortFunc(ranges, func(a, b index.IDRange) int { return cmp.Compare(a.First, b.First) })
+	for err == nil && position == 0 && len(ranges) > 0 {
+		err = l.VisitBlock(ranges[0].First, eventlog.Headers|eventlog.IDs, func(block *eventlog.Block) {
+			for position == 0 && len(ranges) > 0 && ranges[0].First <= block.Last() {
+				row := int(ranges[0].First - block.First())
 				if block.Stream(row) == stream && api.CanonicalEventID(block.ID(row)) == canonicalID {
-					position = remaining.First
+					position = ranges[0].First
+				}
+				if ranges[0].First++; ranges[0].First > ranges[0].Last {
+					ranges = ranges[1:]
 				}
 			}
 		})

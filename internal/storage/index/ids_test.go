@@ -124,6 +124,9 @@ func TestIDEntryOfSmallEventTakesAboutFourBytes(t *testing.T) {
 
 func TestOnlyUnfilteredRunsAreMergedBeyondEventLimit(t *testing.T) {
 	const runEvents = 1 << 25
+	fs := vfs.NewMemory()
+	require.NoError(t, fs.MkdirAll("index"))
+	fs.SetCapacity(1 << 30)
 	selectInputs := func(configure func(r *run)) mergeInputs {
 		var spans []span
 		for range mergeGrowthFactor {
@@ -132,7 +135,7 @@ func TestOnlyUnfilteredRunsAreMergedBeyondEventLimit(t *testing.T) {
 			configure(r)
 			spans = append(spans, r)
 		}
-		return selectMergeInputs(spans, maxPosition)
+		return (&Index{fs: fs, directory: "index", spans: spans}).planMerge(maxPosition)
 	}
 	require.Len(t, selectInputs(func(*run) {}), mergeGrowthFactor)
 	for name, configure := range map[string]func(*run){
@@ -140,6 +143,7 @@ func TestOnlyUnfilteredRunsAreMergedBeyondEventLimit(t *testing.T) {
 		"mirror":          func(r *run) { r.streamFilterBlocks = 0 },
 		"many streams":    func(r *run) { r.streamCount = runEvents },
 		"many blocks":     func(r *run) { r.blockCount = runEvents },
+		"large files":     func(r *run) { r.treePageCount = 128 << 20 / pageBytes },
 		"many events":     func(r *run) { r.last = r.first + maxUnfilteredRunEvents/mergeGrowthFactor },
 	} {
 		require.Empty(t, selectInputs(configure), name)

@@ -96,9 +96,7 @@ func (x *Index) replaceWithRun(previous []span, content runContent) error {
 func (x *Index) mergeRuns() (bool, error) {
 	end := x.End()
 	maxLag := api.Position(maxUnstableMemtables * x.resources.options.MemtableEvents)
-	x.mutex.Lock()
-	inputs := selectMergeInputs(x.spans, max(api.Position(x.stable.Load()), end-min(end, maxLag)))
-	x.mutex.Unlock()
+	inputs := x.planMerge(max(api.Position(x.stable.Load()), end-min(end, maxLag)))
 	if inputs == nil {
 		return false, nil
 	}

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/kolvana/realmlog/api"
 )
@@ -22,30 +23,35 @@ type mergeInputs []*run
 // mergeSize sums up the inputs of a merge.
 type mergeSize struct {
 	eventCount, largestEvents, streamCount, blockCount int
+	fileBytes                                          uint64
 	// needsEventLimit is true if an input has no IDs or has a resident ID filter.
 	needsEventLimit bool
 }
 
 // tryAdd adds input and reports whether one run can still hold all inputs.
-func (s *mergeSize) tryAdd(input *run) bool {
+func (s *mergeSize) tryAdd(input *run, freeBytes uint64) bool {
 	s.eventCount, s.largestEvents = s.eventCount+input.countEvents(), max(s.largestEvents, input.countEvents())
 	s.streamCount, s.blockCount = s.streamCount+input.streamCount, s.blockCount+input.blockCount
-	if s.needsEventLimit = s.needsEventLimit || !input.hasIDs() || input.idFilter.isResident(); s.needsEventLimit {
-		return s.eventCount <= maxRunEvents
+	s.fileBytes += uint64(input.countPages()) * pageBytes
+	s.needsEventLimit = s.needsEventLimit || !input.hasIDs() || input.idFilter.isResident()
+	if s.eventCount <= maxRunEvents {
+		return true
 	}
-	return s.eventCount <= maxUnfilteredRunEvents && max(s.streamCount, s.blockCount) <= maxRunEvents
+	// The output can have gigabytes, and must not fill the disk.
+	return !s.needsEventLimit && s.eventCount <= maxUnfilteredRunEvents &&
+		max(s.streamCount, s.blockCount) <= maxRunEvents && s.fileBytes <= freeBytes/2
 }
 
 // selectMergeInputs returns the oldest and then longest sequence of runs up to
 // limit that is worth merging, or nil. It requires Index.mutex.
-func selectMergeInputs(spans []span, limit api.Position) mergeInputs {
+func selectMergeInputs(spans []span, limit api.Position, freeBytes uint64) mergeInputs {
 	var inputs mergeInputs
 	for start := range spans {
 		inputs = inputs[:0]
 		size, bestCount := mergeSize{}, 0
 		for _, candidate := range spans[start:min(start+maxMergeInputs, len(spans))] {
 			input, isRun := candidate.(*run)
-			if !isRun || input.last > limit || !size.tryAdd(input) {
+			if !isRun || input.last > limit || !size.tryAdd(input, freeBytes) {
 				break
 			}
 			if inputs = append(inputs, input); size.eventCount >= mergeGrowthFactor*size.largestEvents {
@@ -57,6 +63,24 @@ func selectMergeInputs(spans []span, limit api.Position) mergeInputs {
 		}
 	}
 	return nil
+}
+
+// planMerge is selectMergeInputs for x. It reads the free disk space only if that matters.
+func (x *Index) planMerge(limit api.Position) mergeInputs {
+	selectInputs := func(freeBytes uint64) mergeInputs {
+		x.mutex.Lock()
+		defer x.mutex.Unlock()
+		return selectMergeInputs(x.spans, limit, freeBytes)
+	}
+	inputs := selectInputs(math.MaxUint64)
+	if inputs == nil || inputs[len(inputs)-1].last-inputs[0].first < maxRunEvents {
+		return inputs
+	}
+	freeBytes, err := x.fs.FreeBytes(x.directory)
+	if err != nil {
+		return selectInputs(0)
+	}
+	return selectInputs(freeBytes)
 }
 
 func (inputs mergeInputs) countMaxStreams() int {

@@ -132,7 +132,7 @@ func (x *Index) ReadPositions(stream string, firstVersion api.Version, count int
 	return positions, err
 }
 
-// FindID returns ranges that include every event whose Entry.IDHash is hash.
+// FindID returns disjoint ranges that include every event whose Entry.IDHash is hash.
 // The caller confirms them against the stored IDs.
 func (x *Index) FindID(hash uint64) (ranges []IDRange, err error) {
 	if !x.indexIDs {

@@ -81,7 +81,7 @@ func TestMergesBoundRunCountAndRewrites(t *testing.T) {
 		for findEnd(spans) < 200_000_000 {
 			end := findEnd(spans)
 			spans = append(spans, &run{footer: footer{extent: extent{end + 1, end + api.Position(minEvents+random.IntN(1<<19-minEvents+1))}}})
-			for inputs := selectMergeInputs(spans, maxPosition); inputs != nil; inputs = selectMergeInputs(spans, maxPosition) {
+			for inputs := selectMergeInputs(spans, maxPosition, 0); inputs != nil; inputs = selectMergeInputs(spans, maxPosition, 0) {
 				merged := &run{footer: footer{extent: extent{inputs[0].first, inputs[len(inputs)-1].last}}}
 				start := slices.Index(spans, span(inputs[0]))
 				spans, rewrittenCount = slices.Replace(spans, start, start+len(inputs), span(merged)), rewrittenCount+merged.countEvents()
