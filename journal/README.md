@@ -16,6 +16,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [block-encoding](block-encoding.md) | How few bytes can an event take? |
 | [event-log-recovery](event-log-recovery.md) | How does a log reopen and repair itself? |
 | [event-id-index](event-id-index.md) | Sorted runs or Pebble for event IDs? |
+| [index-size](index-size.md) | Where do the bytes on disk go, and what bounds the memory of ID filters? |
 | [stream-index](stream-index.md) | How are streams and types indexed? |
 | [merge-log](merge-log.md) | How is the merged order recorded? |
 | [log-transfer](log-transfer.md) | How does a transfer fill a link without queueing? |

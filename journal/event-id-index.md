@@ -79,4 +79,5 @@ is the likely cause, and a later repetition, with sharded hash tables, had no ba
 
 The CPU goals are missed on this loaded machine: 1.3 µs against 1, and 1.65 against 1.5. The largest items in the
 profile of the second row are the filter misses (0.32 µs), system calls (0.20 µs) and the head cache's miss (0.17 µs).
-Later work on prefetching and on the growth of memtables is in `append-throughput.md`.
+Later work on prefetching and on the growth of memtables is in `append-throughput.md`, and on the size of runs and
+filters in [index-size.md](index-size.md).
