@@ -234,6 +234,9 @@ func (c *Core) receiveControl(sender *peer, header wire.Header, control *wire.Co
 // connection. It is a hint that shortens a failover, and harmless if wrong.
 func (c *Core) ReportUnreachable(name string) {
 	if unreachable := c.findPeer(name); unreachable != nil && c.raft != nil {
+		if c.isReachable(name) && c.role == raft.StateFollower {
+			c.advanceCampaign(unreachable.id)
+		}
 		unreachable.refused = true
 		c.raft.ReportUnreachable(unreachable.id)
 		c.suspectLeader(unreachable.id)

@@ -27,6 +27,10 @@ type election struct {
 	// schedulingDelay is a decaying maximum of how late this node's own timer
 	// fired. On an overloaded host the leader is as late, so it extends the timeout.
 	schedulingDelay time.Duration
+	// suspectedTerm is the last term whose leader this node has forgotten.
+	suspectedTerm uint64
+	// skippedIDs are the voters for whose turn this node does not wait.
+	skippedIDs []uint64
 	// failureCount is the count of campaigns since a leader was last known.
 	failureCount int
 	// abstainUntil is the time before which this node does not campaign.
@@ -89,18 +93,36 @@ func (c *Core) suspectLeader(suspect uint64) {
 	if c.leader == suspect {
 		_ = c.raft.ForgetLeader() // It cannot fail with ReadOnlySafe.
 		c.drainRaft()
+		c.election.suspectedTerm = c.term()
 		c.scheduleCampaign(suspect)
 	}
 }
 
 // scheduleCampaign sets the deadline by this node's rank among the voters other than suspect.
 func (c *Core) scheduleCampaign(suspect uint64) {
+	e := &c.election
+	e.skippedIDs, e.failureCount = []uint64{suspect}, 0
+	e.deadline = c.now + c.drawCampaignDelay()
+}
+
+// advanceCampaign stops waiting for the turn of the voter skippedID. It applies only
+// to the first round after the loss of a leader, before any candidate has raised the term.
+func (c *Core) advanceCampaign(skippedID uint64) {
+	e := &c.election
+	isFirstRound := c.leader == raft.None && e.suspectedTerm == c.term() && e.failureCount <= 1
+	if isFirstRound && !slices.Contains(e.skippedIDs, skippedID) {
+		e.skippedIDs = append(e.skippedIDs, skippedID)
+		e.deadline = min(e.deadline, c.now+c.drawCampaignDelay())
+	}
+}
+
+func (c *Core) drawCampaignDelay() time.Duration {
 	rank := 0
 	for _, name := range c.log.membership.Voters() {
 		if name == c.config.Node {
 			break
 		}
-		if wire.NodeID(name) != suspect && c.isReachable(name) {
+		if !slices.Contains(c.election.skippedIDs, wire.NodeID(name)) && c.isReachable(name) {
 			rank++
 		}
 	}
@@ -110,8 +132,7 @@ func (c *Core) scheduleCampaign(suspect uint64) {
 	}
 	// Even the first candidate waits, so that the others have forgotten the leader too.
 	slot := c.config.ElectionTimeout / 25
-	c.election.deadline = c.now + slot/3 + time.Duration(rank)*slot + c.drawDuration(slot/4)
-	c.election.failureCount = 0
+	return slot/3 + time.Duration(rank)*slot + c.drawDuration(slot/4)
 }
 
 // postponeCampaign gives a candidate the time that the voters' disks need.
@@ -155,6 +176,10 @@ func (c *Core) restartElectionTimer(previous raft.StateType) {
 func (c *Core) receiveVoteRequest(candidate *peer, request *raftpb.Message) {
 	if request.GetType() == raftpb.MsgPreVote && (c.awaitsOtherCandidate(candidate) || !canPersistVote(c.computeFlags())) {
 		return
+	}
+	if request.GetType() == raftpb.MsgPreVote && request.GetIndex() < c.log.lastIndex() && request.GetLogTerm() <= c.log.termAt(c.log.lastIndex()) {
+		// The candidate has had its turn. If this node's came earlier, the candidate may have ignored it because it still had a leader.
+		c.advanceCampaign(candidate.id)
 	}
 	if !c.isDamaged() {
 		c.stepRaft(request)
