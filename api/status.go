@@ -53,6 +53,9 @@ type MirrorStatus struct {
 	LastContact *time.Time `json:"last_contact"`
 	// EventsPerSecond is the recent growth of Position.
 	EventsPerSecond float64 `json:"events_per_second"`
+	// UnindexedEvents is the count of readable events that this node has yet to index. It is 0 except
+	// during a catch-up. A read by stream or with a filter first indexes them.
+	UnindexedEvents uint64 `json:"unindexed_events,omitempty"`
 	// Fork describes the conflicting history that stopped this mirror, if any.
 	Fork string `json:"fork,omitempty"`
 }

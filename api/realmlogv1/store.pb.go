@@ -1661,9 +1661,11 @@ type MirrorStatus struct {
 	LastContact     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=last_contact,json=lastContact,proto3" json:"last_contact,omitempty"`
 	EventsPerSecond float64                `protobuf:"fixed64,5,opt,name=events_per_second,json=eventsPerSecond,proto3" json:"events_per_second,omitempty"`
 	// The conflicting history that stopped this mirror, if any.
-	Fork          string `protobuf:"bytes,6,opt,name=fork,proto3" json:"fork,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fork string `protobuf:"bytes,6,opt,name=fork,proto3" json:"fork,omitempty"`
+	// Readable events that this node has yet to index, during a catch-up.
+	UnindexedEvents uint64 `protobuf:"varint,7,opt,name=unindexed_events,json=unindexedEvents,proto3" json:"unindexed_events,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MirrorStatus) Reset() {
@@ -1736,6 +1738,13 @@ func (x *MirrorStatus) GetFork() string {
 		return x.Fork
 	}
 	return ""
+}
+
+func (x *MirrorStatus) GetUnindexedEvents() uint64 {
+	if x != nil {
+		return x.UnindexedEvents
+	}
+	return 0
 }
 
 type LinkStatus struct {
@@ -2115,14 +2124,15 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fgrpc_address\x18\x03 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\x12\x18\n" +
-	"\alearner\x18\x05 \x01(\bR\alearner\"\xe8\x01\n" +
+	"\alearner\x18\x05 \x01(\bR\alearner\"\x93\x02\n" +
 	"\fMirrorStatus\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12'\n" +
 	"\x0fsource_position\x18\x03 \x01(\x04R\x0esourcePosition\x12=\n" +
 	"\flast_contact\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vlastContact\x12*\n" +
 	"\x11events_per_second\x18\x05 \x01(\x01R\x0feventsPerSecond\x12\x12\n" +
-	"\x04fork\x18\x06 \x01(\tR\x04fork\"\xe5\x02\n" +
+	"\x04fork\x18\x06 \x01(\tR\x04fork\x12)\n" +
+	"\x10unindexed_events\x18\a \x01(\x04R\x0funindexedEvents\"\xe5\x02\n" +
 	"\n" +
 	"LinkStatus\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x1c\n" +

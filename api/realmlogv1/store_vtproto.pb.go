@@ -1483,6 +1483,11 @@ func (m *MirrorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnindexedEvents != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnindexedEvents))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Fork) > 0 {
 		i -= len(m.Fork)
 		copy(dAtA[i:], m.Fork)
@@ -2475,6 +2480,9 @@ func (m *MirrorStatus) SizeVT() (n int) {
 	l = len(m.Fork)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnindexedEvents != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnindexedEvents))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6500,6 +6508,25 @@ func (m *MirrorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Fork = stringValue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnindexedEvents", wireType)
+			}
+			m.UnindexedEvents = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnindexedEvents |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/bench/load"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
@@ -114,7 +115,7 @@ func (s CatchupScenario) newFleetOptions(siteCount int) fleet.Options {
 //  2. The commit time of the last announcement fixes the time of the heal. Live
 //     load starts, and its latency is measured during Baseline before the heal.
 //  3. All uplinks heal. A site announces when headquarters has served the last
-//     event that the site had at the heal.
+//     event that the site had at the heal, and again when every node there has indexed it.
 //  4. After the last such announcement, live load continues for SteadyState.
 //  5. Each site replays its events at headquarters and compares them with its acknowledgements.
 type catchup struct {
@@ -124,17 +125,36 @@ type catchup struct {
 	hq        *realm
 	barrier   *barrier
 	fillSlots chan struct{}
+	// listRunningHQNodes returns a client for each node of headquarters that answered at its first call.
+	listRunningHQNodes func() []*client.Client
 }
 
 func newCatchup(r *run, options CatchupOptions, hq *realm) *catchup {
 	return &catchup{
-		run:       r,
-		options:   options,
-		scenario:  options.Scenario,
-		hq:        hq,
-		barrier:   startBarrier(hq, options.Scenario.SiteCount),
-		fillSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerFill, 1)),
+		run:                r,
+		options:            options,
+		scenario:           options.Scenario,
+		hq:                 hq,
+		barrier:            startBarrier(hq, options.Scenario.SiteCount),
+		fillSlots:          make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerFill, 1)),
+		listRunningHQNodes: sync.OnceValue(hq.connectRunningNodes),
 	}
+}
+
+// connectRunningNodes leaves out the nodes that a fault has killed.
+func (r *realm) connectRunningNodes() (clients []*client.Client) {
+	for _, member := range r.members {
+		nodeClient, err := r.openNodeClient(member.GRPCAddress)
+		if err != nil {
+			r.abort(err)
+		} else if nodeClient.Connect(r.ctx) == nil {
+			clients = append(clients, nodeClient)
+		}
+	}
+	if 2*len(clients) <= len(r.members) {
+		r.abort(fmt.Errorf("only %d of the %d nodes of realm %s answer", len(clients), len(r.members), r.name))
+	}
+	return clients
 }
 
 // MeasureCatchup runs the whole measurement on this machine. It starts

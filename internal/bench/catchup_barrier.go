@@ -16,6 +16,7 @@ const (
 	barrierStream       = fleet.HQ + "/bench/catchup"
 	siteReadyType       = "SiteReady"
 	siteReplayableType  = "SiteReplayable"
+	siteIndexedType     = "SiteIndexed"
 	siteMeasuredType    = "SiteMeasured"
 	roleFailedType      = "RoleFailed"
 	announcementTimeout = 5 * time.Second

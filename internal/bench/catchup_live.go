@@ -19,10 +19,10 @@ type liveLoad struct {
 	traffic *load.Traffic
 	result  *RealmCatchup
 
-	before, during, after *load.Recorder
-	termAtHeal            uint64
-	stopMeter             func() *Usage
-	stopSeries            func()
+	before, during, indexing, after *load.Recorder
+	termAtHeal                      uint64
+	stopMeter                       func() *Usage
+	stopSeries                      func()
 }
 
 // runUntilHeal starts live traffic, measures its baseline and returns at the time of the heal.
@@ -63,6 +63,9 @@ func (l *liveLoad) recordSeries(ctx context.Context, fetchBacklog func(context.C
 	}
 }
 
+// startIndexingPhase ends the measurement of the time until the backlog is replayable.
+func (l *liveLoad) startIndexingPhase() { l.indexing = l.traffic.StartPhase() }
+
 // startSteadyState ends the measurements of the catch-up.
 func (l *liveLoad) startSteadyState() {
 	l.after = l.traffic.StartPhase()
@@ -73,6 +76,7 @@ func (l *liveLoad) stop() {
 	l.stopSeries()
 	l.traffic.Stop()
 	l.result.LiveBefore, l.result.LiveDuring, l.result.LiveAfter = l.before.Summarize(), l.during.Summarize(), l.after.Summarize()
+	l.result.LiveUntilIndexed = load.SummarizeTogether(l.during, l.indexing)
 }
 
 // runHQ is the role of the live load at headquarters.
@@ -95,6 +99,10 @@ func (c *catchup) runHQ(result *RealmCatchup) error {
 	}
 	stopFaults()
 	c.ReportProgress("all sites are replayable after %.1f s", time.Since(live.healAt).Seconds())
+	live.startIndexingPhase()
+	if _, err := c.barrier.waitForAllSites(siteIndexedType); err != nil {
+		return err
+	}
 	live.startSteadyState()
 	if _, err := c.barrier.waitForAllSites(siteMeasuredType); err != nil {
 		return err

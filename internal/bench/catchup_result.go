@@ -35,7 +35,9 @@ type RealmCatchup struct {
 	LiveBefore load.Latency `json:"live_before"`
 	LiveDuring load.Latency `json:"live_during"`
 	LiveAfter  load.Latency `json:"live_after"`
-	// Elections and Server cover the time from the heal until all sites are replayable.
+	// LiveUntilIndexed extends LiveDuring until all nodes of headquarters have indexed all backlogs.
+	LiveUntilIndexed load.Latency `json:"live_until_indexed"`
+	// Elections and Server cover the same time.
 	Elections      uint64          `json:"elections"`
 	Server         *Usage          `json:"server"`
 	Disk           *DiskUsage      `json:"disk"`
@@ -53,6 +55,8 @@ type SiteCatchup struct {
 	// ResumeSeconds and CatchupSeconds run from the heal until headquarters serves the first and the last of them.
 	ResumeSeconds  float64 `json:"resume_seconds"`
 	CatchupSeconds float64 `json:"catchup_seconds"`
+	// IndexedSeconds runs until all sites are replayable and every node of headquarters has indexed this backlog.
+	IndexedSeconds float64 `json:"indexed_seconds"`
 	// ShippedEvents and UploadBytes cover CatchupSeconds, live events and all protocol overhead included.
 	ShippedEvents uint64 `json:"shipped_events"`
 	UploadBytes   uint64 `json:"upload_bytes"`
@@ -133,11 +137,13 @@ type LiveSummary struct {
 
 func (s *LiveSummary) add(realm RealmCatchup) {
 	s.P99Before = max(s.P99Before, realm.LiveBefore.P99)
-	s.P99During = max(s.P99During, realm.LiveDuring.P99)
+	// A calm indexing phase must not hide a slow catch-up.
+	p99During := max(realm.LiveDuring.P99, realm.LiveUntilIndexed.P99)
+	s.P99During = max(s.P99During, p99During)
 	s.P99After = max(s.P99After, realm.LiveAfter.P99)
-	s.P99Ratio = max(s.P99Ratio, divide(realm.LiveDuring.P99, realm.LiveBefore.P99))
-	s.MaxDuring = max(s.MaxDuring, realm.LiveDuring.Max)
-	s.FailedCount += realm.LiveBefore.FailedCount + realm.LiveDuring.FailedCount + realm.LiveAfter.FailedCount
+	s.P99Ratio = max(s.P99Ratio, divide(p99During, realm.LiveBefore.P99))
+	s.MaxDuring = max(s.MaxDuring, realm.LiveDuring.Max, realm.LiveUntilIndexed.Max)
+	s.FailedCount += realm.LiveBefore.FailedCount + max(realm.LiveDuring.FailedCount, realm.LiveUntilIndexed.FailedCount) + realm.LiveAfter.FailedCount
 }
 
 // CatchupResult summarizes a measurement. A figure per site is that of the worst site.
@@ -163,6 +169,7 @@ type CatchupResult struct {
 	GateHolds            bool            `json:"gate_holds"`
 	BacklogEvents        uint64          `json:"backlog_events"`
 	FastestSiteSeconds   float64         `json:"fastest_site_seconds"`
+	IndexedSeconds       float64         `json:"indexed_seconds"`
 	UplinkBytesPerEvent  float64         `json:"uplink_bytes_per_event"`
 	EventsPerSecond      float64         `json:"events_per_second"`
 	CatchupSeconds       float64         `json:"catchup_seconds"`
@@ -197,6 +204,7 @@ func (r *CatchupResult) addSite(site SiteCatchup) {
 	r.WorstSite.add(site.RealmCatchup)
 	r.ResumeSeconds = max(r.ResumeSeconds, site.ResumeSeconds)
 	r.CatchupSeconds = max(r.CatchupSeconds, site.CatchupSeconds)
+	r.IndexedSeconds = max(r.IndexedSeconds, site.IndexedSeconds)
 	r.FastestSiteSeconds = min(r.FastestSiteSeconds, site.CatchupSeconds)
 	r.LinkUtilization = min(r.LinkUtilization, site.LinkUtilization)
 	r.ForwardedP99 = max(r.ForwardedP99, site.Forwarded.P99)

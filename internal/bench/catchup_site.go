@@ -12,7 +12,10 @@ import (
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 )
 
-const forwardedStreamCount = 1000
+const (
+	forwardedStreamCount = 1000
+	indexPollInterval    = 100 * time.Millisecond
+)
 
 // catchupSite is the role of one site.
 type catchupSite struct {
@@ -100,6 +103,9 @@ func (s *catchupSite) measure(liveRate float64) error {
 		return err
 	}
 	stopFaults()
+	if err := s.measureIndexing(live.healAt, atCut.position+api.Position(s.result.BacklogEvents)); err != nil {
+		return err
+	}
 	live.startSteadyState()
 	if err := s.measureLiveShipping(); err != nil {
 		return err
@@ -144,7 +150,7 @@ func (s *catchupSite) measureDrain(live *liveLoad, atHeal shippingProgress) erro
 	if err != nil {
 		return err
 	}
-	live.traffic.StartPhase()
+	live.startIndexingPhase()
 	err = s.barrier.announce(s.ctx, siteReplayableType, s.site.name, "")
 	forwarding.Stop()
 
@@ -157,6 +163,25 @@ func (s *catchupSite) measureDrain(live *liveLoad, atHeal shippingProgress) erro
 	result.LinkUtilization = divide(drained.uploadBytes-resumed.uploadBytes, linkBytesPerSecond*drained.at.Sub(resumed.at).Seconds())
 	s.ReportProgress("%s: %d events are replayable after %.1f s", s.site.name, result.BacklogEvents, result.CatchupSeconds)
 	return err
+}
+
+// measureIndexing records when every running node of headquarters has indexed the
+// site's events up to position end, and returns once that holds for all sites.
+func (s *catchupSite) measureIndexing(healAt time.Time, end api.Position) error {
+	for _, nodeClient := range s.listRunningHQNodes() {
+		for {
+			page, err := nodeClient.ReadEvents(s.ctx, api.ReadEventsRequest{Realm: s.site.name, Backward: true, Limit: 1, Stale: true})
+			if err != nil {
+				return fmt.Errorf("wait for the index of position %d at headquarters: %w", end, err)
+			}
+			if page.Mirror != nil && page.Mirror.Position >= end+api.Position(page.Mirror.UnindexedEvents) {
+				break
+			}
+			s.sleep(api.Duration(indexPollInterval))
+		}
+	}
+	s.result.IndexedSeconds = convertToSeconds(time.Since(healAt))
+	return s.barrier.announceAndWait(siteIndexedType, s.site.name)
 }
 
 // measureLiveShipping follows the site's events at headquarters during the steady state.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
 
@@ -89,7 +90,7 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 		c.links.requestMove(move)
 	}
 	c.pacer.Step(now, view, plan.LoadSample{
-		SyncLatency: status.SyncLatency, CommitLatency: status.CommitLatency,
+		CommitLatencies: status.LeaderCommitLatencies, CoreCount: runtime.GOMAXPROCS(0),
 		CommitIndex: uint64(status.CommitIndex), AppliedIndex: uint64(status.AppliedIndex),
 		End: c.store.OwnLog().End(), PacedBytes: c.throttle.pacedBytes.Load(),
 		Leader: status.Leader, TransferCount: c.throttle.countTransfers(now),
@@ -97,7 +98,7 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	c.throttle.setRate(c.pacer.Rate())
 	pacing := c.pacer.Report()
 	if sampleDue && pacing.RealmRate > 0 {
-		slog.Debug("catching up", "limit_bytes_per_second", pacing.RealmRate, "congested", pacing.Congested, "sync_latency", status.SyncLatency, "commit_latency", status.CommitLatency)
+		slog.Debug("catching up", "limit_bytes_per_second", pacing.RealmRate, "congested", pacing.Congested, "commit_baseline", pacing.CommitBaseline, "commit_latency", status.CommitLatency)
 	}
 	if sampleDue {
 		c.sampleStatus(now)

@@ -90,7 +90,7 @@ func (h *linkHandler) ServeForward(ctx context.Context, carried *link.Link, stre
 func (h *linkHandler) ServeTransfer(ctx context.Context, carried *link.Link, stream *mux.Stream) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	options := transfer.ServeOptions{TailDelay: downloadTailDelay, Pace: h.throttle.newPace(h.throttle.sending, new(atomic.Bool))}
+	options := transfer.ServeOptions{TailDelay: downloadTailDelay, Pace: h.throttle.newPace(sentTurnBytes, new(atomic.Bool))}
 	if carried.ID.Dialed {
 		options.TailDelay = uploadTailDelay
 	}

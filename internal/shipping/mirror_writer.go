@@ -9,6 +9,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
+	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transfer"
 )
@@ -65,8 +66,7 @@ func (w *mirrorWriter) fetchFromLink(ctx context.Context, attempt replica.Attemp
 	if err != nil {
 		return nil, err
 	}
-	throttle := w.shipper.throttle
-	err = w.fetchLog(ctx, conn, attempt, transfer.FetchOptions{VerifyChain: true, Pace: throttle.newPace(throttle.receiving, &w.HasBacklog)})
+	err = w.fetchLog(ctx, conn, attempt, transfer.FetchOptions{VerifyChain: true, Pace: w.shipper.throttle.newPace(turnBytes, &w.HasBacklog)})
 	return conn.lineage, err
 }
 
@@ -75,7 +75,7 @@ func (w *mirrorWriter) fetchFromPeer(ctx context.Context, attempt replica.Attemp
 	if err != nil {
 		return err
 	}
-	pace := w.shipper.throttle.newPace(w.shipper.throttle.receiving, &w.HasBacklog)
+	pace := w.shipper.throttle.newPace(turnBytes, &w.HasBacklog)
 	return w.fetchLog(ctx, conn, attempt, transfer.FetchOptions{
 		// What comes from a link has been paced there. Only a rebuild needs a limit of its own.
 		Pace: func(ctx context.Context, byteCount int) error {
@@ -88,7 +88,7 @@ func (w *mirrorWriter) fetchFromPeer(ctx context.Context, attempt replica.Attemp
 }
 
 func (w *mirrorWriter) fetchLog(ctx context.Context, conn io.ReadWriteCloser, attempt replica.Attempt, options transfer.FetchOptions) error {
-	sink := &limitedSink{Sink: attempt.Log, cores: w.shipper.throttle.cores, hasBacklog: &w.HasBacklog}
+	sink := &mirrorSink{Log: attempt.Log, mirror: w.mirror}
 	defer sink.releaseCore()
 	options.MaxWindowBytes = maxWindowBytes
 	options.OnProgress = func(_, _ api.Position) {
@@ -96,4 +96,31 @@ func (w *mirrorWriter) fetchLog(ctx context.Context, conn io.ReadWriteCloser, at
 		w.requestSync()
 	}
 	return transfer.Fetch(ctx, conn, attempt.LogName(), sink, options)
+}
+
+// mirrorSink stores a backlog only while it holds one of the throttle's cores, and leaves its indexing to the backlogIndexer.
+type mirrorSink struct {
+	*storage.Log
+	mirror    *mirror
+	holdsCore bool
+}
+
+func (s *mirrorSink) AppendBlock(raw []byte, verifyChain bool) error {
+	if !s.holdsCore && s.mirror.HasBacklog.Load() {
+		s.mirror.shipper.throttle.cores <- struct{}{}
+		s.holdsCore = true
+	}
+	if !s.holdsCore && s.CountUnindexed() == 0 {
+		return s.Log.AppendBlock(raw, verifyChain)
+	}
+	defer s.mirror.shipper.indexer.addLog(s.Log)
+	return s.AppendUnindexed(raw, verifyChain)
+}
+
+// releaseCore must be called before the transfer waits for more input.
+func (s *mirrorSink) releaseCore() {
+	if s.holdsCore {
+		<-s.mirror.shipper.throttle.cores
+		s.holdsCore = false
+	}
 }

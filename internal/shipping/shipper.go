@@ -65,6 +65,7 @@ type Shipper struct {
 	mirrors    *mirrorSet
 	forwarder  *forwarder
 	throttle   *throttle
+	indexer    *backlogIndexer
 	status     *statusTable
 	membership membershipState
 }
@@ -74,7 +75,7 @@ func New(config Config) (*Shipper, error) {
 	s := &Shipper{
 		config: config, store: config.Store, stepDue: make(chan struct{}, 1),
 		policy:   plan.Policy{Realm: config.Realm, Uplinks: config.Uplinks, Relays: config.Relays},
-		throttle: newThrottle(), status: newStatusTable(),
+		throttle: newThrottle(), indexer: newBacklogIndexer(), status: newStatusTable(),
 	}
 	if err := errors.Join(s.policy.Validate(), s.loadContacts()); err != nil {
 		return nil, err
@@ -101,6 +102,7 @@ func (s *Shipper) Run(ctx context.Context) error {
 	defer cancel()
 	s.tasks.Go(func() { newCoordinator(s).run(ctx) })
 	s.tasks.Go(func() { s.proposeWatermarks(ctx) })
+	s.tasks.Go(func() { s.indexer.run(ctx) })
 	s.tasks.Go(func() { s.promoteLearners(ctx) })
 	s.tasks.Go(func() { s.repairMirrors(ctx) })
 	s.tasks.Go(func() { s.saveContacts(ctx) })

@@ -105,10 +105,14 @@ func (s *Shipper) Mirrors() []api.MirrorStatus {
 // Mirror returns the status of the mirror of realm, and false if there is none.
 func (s *Shipper) Mirror(realm string) (api.MirrorStatus, bool) {
 	origin, found := s.store.Origin(realm)
-	if !found && s.mirrors.findMirror(realm) == nil {
+	mirror := s.mirrors.findMirror(realm)
+	if !found && mirror == nil {
 		return api.MirrorStatus{}, false
 	}
 	status := api.MirrorStatus{Realm: realm, Position: s.store.ReadablePosition(realm), Fork: origin.Fork}
+	if mirror != nil {
+		status.UnindexedEvents = mirror.CountUnindexed(status.Position)
+	}
 	s.status.mutex.Lock()
 	defer s.status.mutex.Unlock()
 	contact, found := s.status.origins[realm]

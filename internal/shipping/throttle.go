@@ -7,10 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
-	"github.com/kolvana/realmlog/internal/transfer"
 )
 
 const (
@@ -18,19 +19,25 @@ const (
 	// never waits for those that are catching up.
 	liveBytesPerSecond = 256 << 10
 	liveBurstBytes     = 512 << 10
-	// turnBytes is what one transfer gets before the others have their turn.
-	turnBytes = 256 << 10
-	// activityTime is how long a transfer counts as catching up after a turn.
-	activityTime = 2 * time.Second
+	// turnBytes is what one transfer receives before the others have their turn.
+	// A turn is worth sentTurnBytes to a sender, which neither decodes nor writes.
+	turnBytes     = 256 << 10
+	sentTurnBytes = 4 * turnBytes
+	// activityTime is how long a transfer keeps its share of the rate after a turn.
+	activityTime = 300 * time.Millisecond
+	// rateCheckInterval bounds how long a waiting transfer ignores a change of the rate.
+	rateCheckInterval = 50 * time.Millisecond
 )
 
 // throttle applies the rate of a plan.Pacer to the transfers of a node. Waiters
 // are served in order, so the transfers that could go faster get equal shares.
 type throttle struct {
-	sending, receiving *rate.Limiter
-	// pacedBytes counts the bytes beyond the transfers' own allowances.
+	limiter *rate.Limiter
+	// firstWaiter admits one transfer to limiter. Reservations in limiter would outlast a change of the rate.
+	firstWaiter *semaphore.Weighted
+	// pacedBytes counts turnBytes for each turn.
 	pacedBytes atomic.Uint64
-	// activeUntil maps the allowance of each transfer that draws on a shared limiter to the end of its activity.
+	// activeUntil maps the allowance of each transfer that takes turns to the end of its activity.
 	activeUntil sync.Map
 	// cores has an element for each transfer that is storing a backlog. Some cores
 	// stay free: with none, Go polls the network only every 10 ms, and each step of
@@ -40,15 +47,13 @@ type throttle struct {
 
 func newThrottle() *throttle {
 	return &throttle{
-		sending: rate.NewLimiter(plan.MinCatchUpRate, turnBytes), receiving: rate.NewLimiter(plan.MinCatchUpRate, turnBytes),
+		// The burst makes up for a timer that fires late.
+		limiter: rate.NewLimiter(plan.MinCatchUpRate, 2*turnBytes), firstWaiter: semaphore.NewWeighted(1),
 		cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
 
-func (t *throttle) setRate(bytesPerSecond float64) {
-	t.sending.SetLimit(rate.Limit(bytesPerSecond))
-	t.receiving.SetLimit(rate.Limit(bytesPerSecond))
-}
+func (t *throttle) setRate(bytesPerSecond float64) { t.limiter.SetLimit(rate.Limit(bytesPerSecond)) }
 
 // countTransfers returns the count of transfers that are catching up.
 func (t *throttle) countTransfers(now time.Time) (count int) {
@@ -62,9 +67,9 @@ func (t *throttle) countTransfers(now time.Time) (count int) {
 	return count
 }
 
-// newPace returns the Pace option of one transfer, which draws on shared. It has no
-// allowance of its own while hasBacklog is set.
-func (t *throttle) newPace(shared *rate.Limiter, hasBacklog *atomic.Bool) func(context.Context, int) error {
+// newPace returns the Pace option of one transfer, which gets bytesPerTurn in
+// each turn. It has no allowance of its own while hasBacklog is set.
+func (t *throttle) newPace(bytesPerTurn int, hasBacklog *atomic.Bool) func(context.Context, int) error {
 	allowance := rate.NewLimiter(liveBytesPerSecond, liveBurstBytes)
 	// unusedBytes is the rest of the last turn. Whole turns keep the shares independent of the sizes of reads.
 	unusedBytes := 0
@@ -73,9 +78,9 @@ func (t *throttle) newPace(shared *rate.Limiter, hasBacklog *atomic.Bool) func(c
 		if allowance.AllowN(time.Now(), byteCount) && !hasBacklog.Load() {
 			return nil
 		}
-		for unusedBytes -= byteCount; unusedBytes < 0; unusedBytes += turnBytes {
+		for unusedBytes -= byteCount; unusedBytes < 0; unusedBytes += bytesPerTurn {
 			t.activeUntil.Store(allowance, time.Now().Add(rate.InfDuration))
-			err := shared.WaitN(ctx, turnBytes)
+			err := t.waitForTurn(ctx)
 			if t.activeUntil.Store(allowance, time.Now().Add(activityTime)); err != nil {
 				return err
 			}
@@ -85,26 +90,16 @@ func (t *throttle) newPace(shared *rate.Limiter, hasBacklog *atomic.Bool) func(c
 	}
 }
 
-// limitedSink stores a backlog only while it holds one of the throttle's cores.
-type limitedSink struct {
-	transfer.Sink
-	cores      chan struct{}
-	hasBacklog *atomic.Bool
-	holdsCore  bool
-}
-
-func (s *limitedSink) AppendBlock(raw []byte, verifyChain bool) error {
-	if !s.holdsCore && s.hasBacklog.Load() {
-		s.cores <- struct{}{}
-		s.holdsCore = true
+func (t *throttle) waitForTurn(ctx context.Context) error {
+	if err := t.firstWaiter.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	return s.Sink.AppendBlock(raw, verifyChain)
-}
-
-// releaseCore must be called before the transfer waits for more input.
-func (s *limitedSink) releaseCore() {
-	if s.holdsCore {
-		<-s.cores
-		s.holdsCore = false
+	defer t.firstWaiter.Release(1)
+	for !t.limiter.AllowN(time.Now(), turnBytes) {
+		delay := time.Duration((turnBytes + 1 - t.limiter.Tokens()) / float64(t.limiter.Limit()) * float64(time.Second))
+		if err := notify.Sleep(ctx, min(delay, rateCheckInterval)); err != nil {
+			return err
+		}
 	}
+	return nil
 }

@@ -23,7 +23,7 @@ func TestTransfersWithDifferentReadSizesGetEqualShares(t *testing.T) {
 		var transfers sync.WaitGroup
 		for index, byteCount := range readSizes {
 			transfers.Go(func() {
-				for pace := throttle.newPace(throttle.receiving, &hasBacklog); pace(ctx, byteCount) == nil; {
+				for pace := throttle.newPace(turnBytes, &hasBacklog); pace(ctx, byteCount) == nil; {
 					totals[index] += byteCount
 				}
 			})

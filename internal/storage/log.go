@@ -117,11 +117,11 @@ func (l *Log) AppendUnindexed(raw []byte, verifyChain bool) error {
 	return l.Log.AppendBlock(raw, verifyChain)
 }
 
-// CountUnindexed returns the count of events after the end of the index.
-func (l *Log) CountUnindexed() uint64 {
-	end := l.End()
-	return uint64(end - min(end, l.index.End()))
-}
+// IndexEnd returns the last position that has been indexed.
+func (l *Log) IndexEnd() api.Position { return l.index.End() }
+
+// CountUnindexed is index.Index.CountUnindexed.
+func (l *Log) CountUnindexed() uint64 { return l.index.CountUnindexed() }
 
 // IndexNextBlock indexes the first block that has unindexed events, and returns their count.
 func (l *Log) IndexNextBlock() (eventCount int) {

@@ -10,6 +10,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/histogram"
 )
 
 // proposals tracks this node's proposals from admission until they are applied.
@@ -33,9 +34,10 @@ type proposals struct {
 	lastSentTerm uint64
 	lastSentAt   time.Duration
 	// lastBatchCount is the capacity to allocate for the next batch.
-	lastBatchCount int
-	buffer         []byte
-	latency        movingAverage
+	lastBatchCount  int
+	buffer          []byte
+	latency         movingAverage
+	leaderLatencies histogram.Latencies
 }
 
 type batch struct {
@@ -152,6 +154,9 @@ func (c *Core) sendProposals() {
 // claimProposals returns Entry.Proposals for a committed payload.
 func (c *Core) claimProposals(payload wire.Payload) (claimed []Proposal) {
 	p, offset := &c.proposals, 0
+	if c.isLeader() {
+		p.leaderLatencies.Record(c.Now().Sub(payload.Time))
+	}
 	for _, committed := range payload.Batches {
 		offset += committed.CommandCount
 		if committed.Proposer != c.recovery.nonce {

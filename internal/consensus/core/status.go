@@ -38,7 +38,8 @@ func (c *Core) Status() Status {
 		Detail: c.describeUnavailability(), Members: c.status.members, DurableMembers: c.status.durableMembers, Epochs: c.status.epochs,
 		CommitIndex: RaftIndex(c.log.hardState.Commit), AppliedIndex: RaftIndex(c.applier.appliedIndex),
 		SyncLatency: max(c.writer.latency.value, c.measureWriteAge()), CommitLatency: c.proposals.latency.value,
-		ElectionCount: c.status.electionCount, LogBytes: c.log.countBytes(c.log.baseIndex, c.log.lastIndex()),
+		LeaderCommitLatencies: c.proposals.leaderLatencies,
+		ElectionCount:         c.status.electionCount, LogBytes: c.log.countBytes(c.log.baseIndex, c.log.lastIndex()),
 	}
 	if c.recovery.phase == phaseRegistered {
 		status.BootEpoch = c.recovery.epoch

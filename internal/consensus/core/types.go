@@ -5,6 +5,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/histogram"
 )
 
 // RaftIndex is the number of an entry in the Raft log, from 1.
@@ -62,6 +63,8 @@ type Status struct {
 	SyncLatency time.Duration
 	// CommitLatency is the recent time from sending a group of this node's proposals to applying it.
 	CommitLatency time.Duration
+	// LeaderCommitLatencies counts the times from creating an entry to its commit, of all entries that this node has committed as leader.
+	LeaderCommitLatencies histogram.Latencies
 	// ElectionCount is the count of terms in which this process has seen a leader.
 	ElectionCount uint64
 	// LogBytes is the memory that the Raft log takes.

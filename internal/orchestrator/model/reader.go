@@ -143,6 +143,8 @@ func (r Reader) ReadPartition(name string) (PartitionHead, error) {
 type Topology struct {
 	// Mirrored is sorted. Relayed are those of them without a direct link, which need not mirror the local realm.
 	Mirrored, Relayed []string
+	// Unindexed are those whose index is behind, so that a read of their streams would wait.
+	Unindexed []string
 }
 
 // NewTopology returns the topology that status describes.
@@ -154,6 +156,9 @@ func NewTopology(status api.Status) Topology {
 	}
 	for _, mirror := range status.Mirrors {
 		topology.Mirrored = append(topology.Mirrored, mirror.Realm)
+		if mirror.UnindexedEvents > 0 {
+			topology.Unindexed = append(topology.Unindexed, mirror.Realm)
+		}
 	}
 	slices.Sort(topology.Mirrored)
 	topology.Relayed = slices.DeleteFunc(slices.Clone(topology.Mirrored), func(realm string) bool { return linked[realm] })

@@ -22,6 +22,9 @@ func (s *Scheduler) planImports() (changesJobs bool) {
 	}
 	s.attemptStep(relayedKey, s.declareMirrors)
 	for _, origin := range s.topology.Mirrored {
+		if slices.Contains(s.topology.Unindexed, origin) {
+			continue // A later poll imports it. Waiting would delay leases and local wants.
+		}
 		key := model.Key{Kind: model.KindOutbox, Name: origin}
 		decisionCount, _ := s.attemptStep(key, func() error {
 			importsJobs, err := s.importOrigin(key, origin)

@@ -120,6 +120,15 @@ func (m *Mirror) reconcileLog(discard bool) (*storage.Log, machine.Origin, error
 	return log, origin, nil
 }
 
+// CountUnindexed returns the count of events up to position last that the index lacks.
+func (m *Mirror) CountUnindexed(last api.Position) uint64 {
+	log := m.loadState().log
+	if log == nil {
+		return 0
+	}
+	return uint64(last - min(last, log.IndexEnd()))
+}
+
 // NeedsSync reports whether Sync is due.
 func (m *Mirror) NeedsSync(now time.Time) bool {
 	state := m.loadState()

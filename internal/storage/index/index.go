@@ -103,6 +103,14 @@ type Index struct {
 // End returns the last position that the index covers.
 func (x *Index) End() api.Position { return api.Position(x.end.Load()) }
 
+// CountUnindexed returns the count of events that the log has after End, and 0 after Close.
+func (x *Index) CountUnindexed() uint64 {
+	if logEnd, end := x.source.End(), x.End(); logEnd > end && !x.closed.Load() {
+		return uint64(logEnd - end)
+	}
+	return 0
+}
+
 func (x *Index) checkOpen() error {
 	if x.closed.Load() {
 		return fmt.Errorf("index %s: %w", x.directory, fs.ErrClosed)

@@ -17,6 +17,8 @@ const (
 	wordsPerPage     = pagePayloadBytes / 8
 	// batchPageCount is the count of pages in one sequential read or write.
 	batchPageCount = 32
+	// yieldPageCount is a few hundred microseconds of work.
+	yieldPageCount = 4
 	// syncPageCount bounds the unsynced pages of a merge, whose writeback would delay the syncs of the WAL.
 	syncPageCount = 128 * batchPageCount
 )
@@ -63,8 +65,9 @@ func (w *pageWriter) writePage(payload []byte) int {
 	page := w.buffer[len(w.buffer)-pageBytes:]
 	copy(page, payload)
 	binary.LittleEndian.PutUint32(page[pagePayloadBytes:], computePageChecksum(page, w.salt, w.pageCount))
-	w.pageCount++
-	timeslice.Yield()
+	if w.pageCount++; w.pageCount%yieldPageCount == 0 {
+		timeslice.Yield()
+	}
 	return w.pageCount - 1
 }
 
