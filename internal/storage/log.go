@@ -112,7 +112,7 @@ func (l *Log) AppendBlock(raw []byte, verifyChain bool) error {
 
 // AppendUnindexed is AppendBlock that leaves the indexing to IndexNextBlock, or
 // to the first query, Append or AppendBlock that needs it. Reads by position and
-// by time need no index. It must not be used with Options.IndexIDs.
+// by time need no index.
 func (l *Log) AppendUnindexed(raw []byte, verifyChain bool) error {
 	return l.Log.AppendBlock(raw, verifyChain)
 }
