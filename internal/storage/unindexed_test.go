@@ -21,14 +21,14 @@ func TestOnlyQueriesThatNeedTheIndexBuildIt(t *testing.T) {
 	origin.appendEvents(2700)
 	mirror.events = origin.events
 	copyBlocks(t, origin.log, 2700, unindexedSink{mirror.log})
-	mirror.checkReadRange(RangeRequest{First: 1, Last: 2700, MaxEvents: 1000})
+	mirror.checkReadRange(RangeRequest{First: 1, Last: 2700, MaxEvents: 1000, MaxBytes: api.MaxPageBytes})
 	mirror.truncateLog(2600)
 	require.EqualValues(t, 2600, mirror.log.CountUnindexed())
 
 	require.Equal(t, 512, mirror.log.IndexNextBlock())
 	mirror.checkReadStream(origin.events[0].Stream, origin.events[:600])
 	require.EqualValues(t, 1024, mirror.log.IndexEnd())
-	mirror.checkReadRange(RangeRequest{First: 1, Last: 2600, MaxEvents: 1000, Filter: api.Filter{Types: []string{origin.events[2599].Type}}})
+	mirror.checkReadRange(RangeRequest{First: 1, Last: 2600, MaxEvents: 1000, MaxBytes: api.MaxPageBytes, Filter: api.Filter{Types: []string{origin.events[2599].Type}}})
 	require.Zero(t, mirror.log.CountUnindexed())
 
 	copyBlocks(t, origin.log, 2700, unindexedSink{mirror.log})

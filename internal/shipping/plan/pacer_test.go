@@ -52,7 +52,7 @@ func (r *pacerRun) runFor(duration time.Duration, medianAt func(rate float64) ti
 // newLatencyModel returns a median latency that rises from baseline to twice that at capacity.
 func newLatencyModel(baseline time.Duration, capacity float64) func(float64) time.Duration {
 	return func(rate float64) time.Duration {
-		return time.Duration(float64(baseline) * (1 + math.Pow(rate/capacity, 2)))
+		return time.Duration(float64(baseline) * (1 + rate*rate/(capacity*capacity)))
 	}
 }
 
