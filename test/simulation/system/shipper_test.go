@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
+	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/transfer"
@@ -184,9 +185,24 @@ func (m *mirror) startAttempt() {
 	}
 }
 
+// unindexedSink stores blocks as a node does during a catch-up. Only reads index them.
+type unindexedSink struct{ *storage.Log }
+
+func (s unindexedSink) AppendBlock(raw []byte, verifyChain bool) error {
+	return s.AppendUnindexed(raw, verifyChain)
+}
+
+// selectSink defers indexing in every second boot, because no simulated backlog is long enough to cause that.
+func (m *mirror) selectSink(log *storage.Log) transfer.Sink {
+	if m.owner.node.BootCount%2 == 0 {
+		return unindexedSink{log}
+	}
+	return log
+}
+
 func (m *mirror) startFetch(attempt replica.Attempt) (*fetch, error) {
 	s, source, onEnd := m.owner, attempt.Source, func(err error) { m.failAttempt(attempt, err) }
-	receiver, err := transfer.NewReceiver(attempt.LogName(), attempt.Log, transfer.FetchOptions{
+	receiver, err := transfer.NewReceiver(attempt.LogName(), m.selectSink(attempt.Log), transfer.FetchOptions{
 		VerifyChain: source.IsLink(), MaxWindowBytes: s.realm.maxWindowBytes,
 		OnProgress: func(_, _ api.Position) {
 			m.requestSync()
