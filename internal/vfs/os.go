@@ -17,6 +17,7 @@ import (
 type OS struct {
 	syncDelay atomic.Int64
 	reclaimer reclaimer
+	writeback serialWriteback
 }
 
 // SetSyncDelay adds delay to every later Sync and SyncDir, for fault injection.
@@ -36,19 +37,19 @@ func (o *OS) waitSyncDelay() {
 	}
 }
 
-func (o *OS) openFile(path string, flags int) (File, error) {
+func (o *OS) openFile(path string, flags int, writeback *serialWriteback) (File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return &osFile{File: file, fs: o}, nil
+	return &osFile{File: file, fs: o, writeback: writeback}, nil
 }
 
 // Create implements FS.
-func (o *OS) Create(path string) (File, error) { return o.openFile(path, os.O_CREATE|os.O_TRUNC) }
+func (o *OS) Create(path string) (File, error) { return o.openFile(path, os.O_CREATE|os.O_TRUNC, nil) }
 
 // Open implements FS.
-func (o *OS) Open(path string) (File, error) { return o.openFile(path, 0) }
+func (o *OS) Open(path string) (File, error) { return o.openFile(path, 0, nil) }
 
 // Remove implements FS. The space of a large file becomes free gradually afterwards.
 func (o *OS) Remove(path string) error { return o.reclaimer.removePath(path) }
@@ -129,6 +130,8 @@ func (*OS) FreeBytes(directory string) (uint64, error) {
 type osFile struct {
 	*os.File
 	fs *OS
+	// writeback is nil unless the file is from SerializeWriteback.
+	writeback *serialWriteback
 }
 
 // writebackBytes is the unit in which a growing file is written to the disk.
@@ -146,8 +149,14 @@ func (f *osFile) WriteAt(data []byte, offset int64) (int, error) {
 	if err != nil {
 		return count, err
 	}
-	// This call does not wait, so Sync still reports a failed writeback.
 	return count, raw.Control(func(descriptor uintptr) {
+		if f.writeback != nil {
+			f.writeback.runExclusively(f.Name(), func() error {
+				return unix.SyncFileRange(int(descriptor), start, end-start, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+			})
+			return
+		}
+		// This call does not wait, so Sync still reports a failed writeback.
 		_ = unix.SyncFileRange(int(descriptor), start, end-start, unix.SYNC_FILE_RANGE_WRITE)
 	})
 }
@@ -165,6 +174,9 @@ func (f *osFile) Sync() error {
 	}
 	if syncErr != nil {
 		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: syncErr}
+	}
+	if f.writeback != nil {
+		return f.writeback.findFailure(f.Name())
 	}
 	return nil
 }

@@ -17,8 +17,8 @@ const (
 	minBaselineSamples    = 5
 	// A commit is slow from latencyFactor times the baseline plus a slack. Above
 	// highLatency, which leaves a margin to 50 ms at the client, highLatencyFactor applies.
-	latencyFactor     = 1.8
-	latencySlack      = time.Millisecond
+	latencyFactor     = 1.7
+	latencySlack      = time.Millisecond / 2
 	idleLatencySlack  = 40 * time.Millisecond
 	highLatency       = 30 * time.Millisecond
 	highLatencyFactor = 1.3
@@ -30,7 +30,7 @@ const (
 	minStepSamples  = 20
 	// After fastIncreaseSteps without a slow commit, the rate is far too low.
 	fastIncreaseSteps = 10
-	fastRateIncrease  = 1.08
+	fastRateIncrease  = 1.05
 
 	// A probe ignores the commits of its first drainSteps, and the next one waits for minProbeGapSteps.
 	probeRate        = 2 << 20

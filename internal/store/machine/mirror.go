@@ -14,6 +14,7 @@ import (
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // maxCopiedBlocks bounds the work of one ReconcileMirror after a resolved fork.
@@ -68,7 +69,7 @@ func (m *Machine) withMirror(history *History, use func(*mirror) error) (err err
 	}
 	if local.log == nil {
 		directory := filepath.Join(m.config.Directory, MirrorsDirectory, history.LogName())
-		if local.log, err = storage.Open(m.config.FS, directory, storage.Options{Resources: m.config.Resources}); err != nil {
+		if local.log, err = storage.Open(vfs.SerializeWriteback(m.config.FS), directory, storage.Options{Resources: m.config.Resources}); err != nil {
 			return fmt.Errorf("open the mirror of realm %s: %w", history.Name, err)
 		}
 	}

@@ -1,0 +1,35 @@
+package vfs
+
+import (
+	"bytes"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSyncOnAnotherDescriptorReportsAConcurrentWritebackFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		system, directory := new(OS), t.TempDir()
+		serial, failedPath, otherPath := SerializeWriteback(system), filepath.Join(directory, "failed"), filepath.Join(directory, "other")
+		outcome, syncResult := make(chan error), make(chan error)
+		go system.writeback.runExclusively(failedPath, func() error { return <-outcome })
+		synctest.Wait()
+		go func() { syncResult <- writeSyncedFile(serial, failedPath, []byte("data")) }()
+		synctest.Wait()
+		require.NoError(t, writeSyncedFile(serial, otherPath, []byte("data")))
+		outcome <- syscall.EIO
+		require.ErrorIs(t, <-syncResult, syscall.EIO)
+	})
+}
+
+func TestSerialWritebackKeepsContentAndToleratesAnUnsupportedCall(t *testing.T) {
+	system, path, expected := new(OS), filepath.Join(t.TempDir(), "file"), bytes.Repeat([]byte("abc"), writebackBytes)
+	system.writeback.runExclusively(path, func() error { return syscall.ENOSYS })
+	require.NoError(t, writeSyncedFile(SerializeWriteback(system), path, expected))
+	actual, err := ReadFile(system, path)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
