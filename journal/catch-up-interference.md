@@ -1,0 +1,87 @@
+# What delays live appends during a catch-up
+
+Problem: `realmlog bench catchup --sites 8 --events 1000000` gave 0.4 to 1.4 million events/s, depending on the baseline that
+the pacer had learned, and the p99 at headquarters still rose 2.3 to 3.2 times. The goal was 3 million/s within twice the p99.
+**Either half is reached on one host, but not both together.**
+
+Unless stated, figures are single runs of that command with `--warmup 1s --baseline 3s` on a 32-vCPU virtual machine that ran
+nothing else. Its host was shared, and in some series contended. A fixed rate replaced the pacer, so that designs compare at equal load.
+Compare figures only within a table. The switches are in `experiments/catch-up-interference`.
+
+## Finding the causes
+
+The first suspect was the disk. Alone, it is not: ten writers that sync 400 bytes had these p99 values beside five bulk writers.
+
+| Bulk MB/s | 0 | 200 | 500 | 900 | 1,330, the maximum |
+| --- | --- | --- | --- | --- | --- |
+| Sync p99, ms | 0.92 | 1.15 | 1.35 | 2.5 | 2.8 |
+
+At 500 MB/s, writeback units of 64 KiB or 1 MiB, `fallocate` and `O_DIRECT` all gave 1.3 to 1.6 ms, so none was built.
+
+Sites slowed as much as headquarters although they only send, so the cause had to be in the machine. A probe process then
+timed a sync and a 1 ms sleep during the benchmark. The maxima are per quarter second.
+
+| | Idle vCPUs | Disk requests/s | Mean sync, ms | Latest wakeup, ms |
+| --- | --- | --- | --- | --- |
+| One-node sites, before | 25 | 18,000 | 0.5 | 0.4–0.5 |
+| Transfers at 110 MB/s, no indexing | 17 | 19,000 | 1.1 | 2.8–4.0 |
+| No transfers, one indexing thread per node | 17–19 | 19,000 | 0.5 | 5.2–6.2 |
+| Five-node sites, before | 11 | 44,000 | 1.8 | 0.9–2.8 |
+| Transfers and indexing | 5 | 33,000 | 2.0–4.1 | 6.0–12.3 |
+
+1. **The kernel's scheduler.** With 17 idle vCPUs, five computing threads delay a wakeup by 6 ms. That is a time slice plus a
+   timer tick: the woken thread is queued behind a computing one. Why the kernel selects no idle vCPU was not examined.
+2. **The shared disk.** 45 WALs keep it busy before the catch-up starts. Five replicas at 3 million events/s add 450 MB/s, a third
+   of its maximum. With the data on tmpfs, the p99 went from 2.8 to 7.9 ms instead of from 5.5 to 16–21.
+
+## Changes, each by itself
+
+**Indexing behind the data.** A receiver verified and indexed on one goroutine, which limited each origin.
+
+| At a limit of 120 MB/s, two runs each | Million events/s | p50, ms; 3.3 before | p99, ms; 5–8 before |
+| --- | --- | --- | --- |
+| Indexing in the transfer | 2.00, 2.61 | 11.3, 8.3 | 34, 23 |
+| The same with `runtime.Gosched` for each group of blocks | 2.64, 2.64 | 11.1, 7.8 | 40, 23 |
+| One indexer per node, concurrently (chosen) | 3.33, 3.25 | 8.3, 7.3 | 23, 29 |
+| Indexing only after the transfers | 3.23, 3.37 | 5.6, 6.0 | 20, 17 |
+| The same at a limit of 200 MB/s | 3.98, 4.21 | 5.9, 6.7 | 20, 21 |
+
+Indexing afterwards looks best here. At 200 million events it would read 6 GB from the disk again, and a query over all realms would wait
+for over a minute. So the lag is bounded at 4 million events; beyond it, transfers index again. The scheduler reads three streams of every mirror,
+which made the leader index under the scheduler's lock. It now skips a mirror whose index is behind.
+
+**`sched_yield` after each block and every few index pages.**
+
+| p99 at headquarters, ms, at 110 MB/s | Without | With |
+| --- | --- | --- |
+| One-node sites, only indexing; 2.9 before | 8.6 | 3.5 |
+| One-node sites, only transfers | 9.3 | 8.0 |
+| Five-node sites, indexing in the transfer, contended host | 41 | 24 |
+
+Adding `runtime.Gosched` gave 3.4 and 7.8 ms in the first two rows, so Go's network poller, the first guess, is not the cause. A time slice of 100 µs
+for all threads instead (`sched_setattr`) gave 6.1 and 15 ms.
+
+The first version starved beside a CPU-bound process, because each yield lost a whole slice: indexing 20 million keys had not ended after 40 s,
+instead of 7 s. Yields are now skipped for a while after a long one, and it takes 8.7 s.
+
+**One unit of mirror writeback at a time.** Concurrent transfers put several units of 256 KiB in front of a WAL sync.
+
+| p99 at headquarters, ms; 3.4–4.2 before | Without | With |
+| --- | --- | --- |
+| 75 MB/s: 2.3 million events/s | 14.0, 8.8 | 8.4, 7.2 |
+| 110 MB/s: 3.2 million events/s | 16.8, 10.9 | 11.8, 8.6 |
+
+Waiting for a writeback consumes its error, which a later fsync on a new descriptor would not report. So `vfs` keeps it. The cost: a disk
+that needs 5 ms for one unit limits a node to 50 MB/s.
+
+## The pacer
+
+It compared a mean with a baseline, started at 8 MiB/s, and could correct a low baseline only at that rate, with a time constant of 10 s. Each site paced its sending
+by the same rule, and a finished transfer kept its share for 2 s. Now:
+
+- The leader counts commits above 1.7 times the baseline's p95, and holds their share at 2%. One stall costs at most 10% of the rate per step.
+- When the rate has halved, it almost stops for a second and measures the baseline again. In the model of `pacer_test.go`, a missing baseline,
+  or one of a sixth of the true value, changes the mean rate of a minute by less than 20%.
+- It starts at 6 MiB/s per core. 200 commits per second cannot show a tail within a catch-up of three seconds.
+- A sent byte counts a quarter.
+
