@@ -48,7 +48,7 @@ const (
 	// MaxMessageBytes bounds an encoded message. An entry holds at most two oversized batches.
 	MaxMessageBytes = 2*MaxCommandBytes + 8*fullBatchBytes
 	// pipelinedBytes is the size at which the leader's next entry stops waiting for the previous one.
-	pipelinedBytes = 128 << 10
+	pipelinedBytes = 64 << 10
 	// fullBatchBytes is the size at which a batch takes no further proposal.
 	fullBatchBytes = 256 << 10
 	// maxPartialBatchCount is the count of batches in flight from which a follower forwards only full ones.
