@@ -20,6 +20,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// minChargedBytes is what a smaller request counts, which bounds the queue at 32,768 requests.
 	minChargedBytes = 2 << 10
+	// smallBatchCount is the count of queued requests below which the sender yields once.
+	smallBatchCount = 16
 	// deliveryGroupCount bounds the callers that one goroutine wakes. Each takes about 1 µs, mostly in cache misses.
 	deliveryGroupCount = 64
 	// cancellationCheckInterval bounds how long Append outlasts its context.
@@ -162,8 +164,8 @@ func (s *appendStream) sendRequests(stream pb.Store_AppendStreamClient) {
 		case <-s.session.ctx.Done():
 			return
 		}
-		if len(calls) > 1 {
-			// Under load, let the callers that are already runnable join this batch.
+		if len(calls) > 1 && s.queue.Load().queuedBytes.Load() < smallBatchCount*minChargedBytes {
+			// Under load, let the callers that are already runnable join a small batch.
 			runtime.Gosched()
 		}
 		calls = s.registerQueuedCalls(calls[:0])
@@ -227,21 +229,23 @@ type appendAnswer struct {
 
 func deliverAnswers(answers []appendAnswer) {
 	for _, answer := range answers {
-		answer.call.outcomes <- answer.outcome
+		if answer.call != nil {
+			answer.call.outcomes <- answer.outcome
+		}
 	}
 }
 
-// takeCalls pairs each outcome with its call. It skips unknown sequence numbers.
+// takeCalls pairs each outcome with its call, or with nil for an unknown sequence number.
 func (s *appendStream) takeCalls(batch *pb.AppendOutcomeBatch) []appendAnswer {
-	answers := make([]appendAnswer, 0, len(batch.Outcomes))
+	answers := make([]appendAnswer, len(batch.Outcomes))
+	for index, outcome := range batch.Outcomes {
+		answers[index].outcome.results, answers[index].outcome.err = wire.FromOutcome(outcome)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, outcome := range batch.Outcomes {
-		if call := s.sentCalls[outcome.Sequence]; call != nil {
-			results, err := wire.FromOutcome(outcome)
-			answers = append(answers, appendAnswer{call, appendOutcome{results, err}})
-			delete(s.sentCalls, outcome.Sequence)
-		}
+	for index, outcome := range batch.Outcomes {
+		answers[index].call = s.sentCalls[outcome.Sequence]
+		delete(s.sentCalls, outcome.Sequence)
 	}
 	return answers
 }
