@@ -46,7 +46,7 @@ func parseOptions(arguments []string) (o options, err error) {
 	flags.Uint64Var(&o.workload.Seed, "seed", 1, "seed of the events of the first round")
 	flags.IntVar(&o.workload.StreamCount, "streams", 50_000, "event streams per realm")
 	flags.Float64Var(&o.workload.Skew, "skew", 1.1, "Zipf exponent of the traffic over streams")
-	flags.IntSliceVar(&o.concurrencies, "concurrency", []int{1024, 3072, 4096}, "appends in flight; every system runs the closed loop at each value")
+	flags.IntSliceVar(&o.concurrencies, "concurrency", []int{1024, 3072, 4096, 5120}, "appends in flight; every system runs the closed loop at each value")
 	flags.DurationVar(&o.warmup, "warmup", time.Second, "time under load before a measurement")
 	flags.DurationVar(&o.duration, "duration", 4*time.Second, "duration of an append measurement")
 	flags.IntVar(&o.siteCount, "sites", 8, "sites that catch up")
