@@ -31,6 +31,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [client-protocol](client-protocol.md) | How does the client multiplex, retry and fail over? |
 | [append-throughput](append-throughput.md) | What limits appends per second? |
 | [append-latency](append-latency.md) | What costs time and CPU at low rates? |
+| [wake-ups](wake-ups.md) | How does a commit avoid waking threads? |
 | [rebuild](rebuild.md) | Why does a rebuild raise the live p99? |
 | [read-throughput](read-throughput.md) | What limits replay and subscriptions? |
 | [read-memory](read-memory.md) | How is the memory of stalled readers bounded? |

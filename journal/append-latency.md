@@ -41,7 +41,7 @@ system call. Raft and the state machine each take about 7% of the leader's Go pr
 | `GOGC=800` | 2.63–3.11 | 1.6–2.3 | 3.2–4.1 |
 | A second entry in flight when the leader's disk is idle | not run; 16% more at 10,000/s | | 3.4–4.0 |
 
-The patches are in `experiments/commit-path`.
+The patches are in `experiments/commit-path`. [A later design](wake-ups.md) removed these wake-ups together.
 
 - Wrong guess: releasing the processor during a sync would let the monitor thread sleep. Presumably waking it again costs as much.
 - Thrifty replication is the only large gain, a third. But a commit then needs three particular disks instead of the fastest

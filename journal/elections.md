@@ -46,3 +46,24 @@ together with the next change.
 
 Each survey of the client waited 100 ms for the paused node. From 0.6 to 3 s of silence it now waits 20 ms. With both, the
 outage was 0.83–0.96 s in nine rounds on an idle machine, and 0.91–0.97 s in six at a load average of 50.
+
+## Kills at peak load
+
+Killing the leader and a follower of headquarters during a catch-up stopped appends for about 200 ms on separate machines,
+against 25 ms in `bench failover`. On one host it took 53–62 ms. The simulation shows three causes. The killed follower kept
+its turn of 32 ms. So did each voter that lacked the last entry, which under load is common. And a first PreVote that reached
+a voter before it had forgotten the leader was repeated only after 125–250 ms.
+
+In the first round, a node now skips the turn of a voter that refuses connections, or whose PreVote shows a shorter log.
+Median, p95 and maximum outage in virtual ms, of 200 seeds with a round trip of 3 ms, in which each survivor lacks the last
+entry with probability one half:
+
+| Kills; spread of the refusals | Before | Skipping ended voters | And lagging voters |
+| --- | --- | --- | --- |
+| 1; 2 ms | 49, 112, 117 | 49, 112, 117 | 49, 94, 99 |
+| 1; 30 ms | 71, 128, 141 | 71, 128, 141 | 70, 111, 138 |
+| 2; 2 ms | 82, 147, 772 | 52, 115, 142 | 52, 97, 123 |
+| 2; 30 ms | 94, 149, 804 | 77, 138, 277 | 76, 117, 130 |
+
+Earlier turns could split more votes. With a round trip of 9 ms and syncs of 10 ms, outages above 400 ms fell from 45 to 7 of 1,600.
+The run on separate machines was not repeated for this entry.

@@ -34,7 +34,7 @@ operation serves for the fence after a boot, for stepping down, and for adopting
 An event loop would add a goroutine hop to every input. Here the goroutine that has the input takes one mutex and steps
 the core. A commit on the leader has three hops: to the socket writer, to the follower's WAL writer and back to its
 socket writer; a fourth reaches the state machine. Writing to the socket inline would save two, but a TLS connection has
-no non-blocking write. `append-latency.md` has the measurement.
+no non-blocking write. `append-latency.md` has the measurement, and `wake-ups.md` the design that later removed the first three hops.
 
 ## Idle cost
 
