@@ -62,6 +62,9 @@ Alone, the changes gain at most 12%, and io_uring loses 12%. Together they gain 
   for a hand-off and fdatasync. But the filesystem may block in the submission, and a blocked raw call stops the garbage
   collector and then the heartbeats.
 - **One processor at low load** would put compression and index merges in front of commits. Its p99 was no better.
+- **Up to 32 MiB of headroom for a small, busy heap** (`heap-headroom.patch`), suggested by the `GOGC` row. In alternating runs
+  the p99 at 750/s was 1.66–1.91 ms with it and 1.62–1.83 without. At 10,000/s it was 2.96–3.14 against 3.25–3.60, but in
+  the first 4 s of a realm, and the patch does nothing above a live heap of 16 MiB.
 - **Saving the read that returns `EAGAIN`.** The runtime clears the readiness flag before each read, so skipping it can lose an
   edge. As a raw call it takes about 4 µs under tracing.
 - **Raw calls under net/http**, whose handlers compute on the reading goroutine while no thread polls the network.
@@ -70,3 +73,35 @@ Wrong guess: a write linked to an fdatasync would run on one kernel worker unnot
 submitting thread, which woke once more per commit: a follower had 6.7 context switches per append, against about 4 with one request.
 
 Commit notices, their acknowledgements, commit-only WAL writes and gRPC's window pings were [already absent](group-commit.md).
+
+## Result
+
+Three alternating runs on another idle machine. The later commit also has unrelated changes of the same day.
+
+| Measurement | Before, 5a41a3a | After |
+| --- | --- | --- |
+| 750/s: p50; p99, ms | 1.29–1.31; 1.86–1.98 | 1.02–1.12; 1.62–1.83 |
+| CPU per append, ms | 2.90–2.96 | 1.61–1.73 |
+| 10,000/s: p50; p99, ms | 2.05–2.13; 3.47–3.60 | 1.92–2.02; 3.25–3.60 |
+| CPU per append, µs | 383–388 | 281–283 |
+| The following rows include `heap-headroom.patch`: | | |
+| 750/s with TLS: p99; CPU per append, ms | 1.90–2.13; 2.85–3.22 | 1.78–1.86; 1.79–1.85 |
+| With a 10 ms sync | 24.1–24.3; 0.82–0.91 | 23.9–24.2; 0.57–0.63 |
+| Through a follower of a site that ships: p99, ms | 2.37–2.56 | 2.22–2.53 |
+| Linearizable HTTP read on a follower: p50, ms | 0.89–1.03 | 0.82–0.90 |
+| Outage after a kill, ms | 22–29 | 28–30 |
+| Idle site leader with two workers and an uplink, % of a core | 1.45–1.99 | 0.95–0.99 |
+| Idle site followers | 0.85–1.32 | 0.55–0.73 |
+
+The goals for the p99, 1.4 ms at 750/s and 2 ms at 10,000/s, are missed, and the idle leader has no margin below 1%.
+
+- **Latency.** Five syncs at once take 0.4–0.5 ms on this one disk, and 0.7–1.1 ms at the p99, against 0.12 ms for one alone.
+  So the floor of 0.6 ms does not apply here. In a scheduler trace, a follower adds 0.15–0.2 ms around its sync, and the leader
+  0.2 ms before its second send. The rest is the reply and the client, where gRPC hands each message to another goroutine.
+  At 10,000/s an append first waits for the previous commit, so its p99 is about two slow commits.
+- **CPU.** A follower has about 4 context switches and 5 system calls per append, down from 12.6 and 19.5, on a loaded host that
+  grouped some appends. Five per commit are inherent: the message, the kernel worker, the write, the flush and the completion.
+  The leader takes 40% of the total, with four acknowledgements and the hand-offs of gRPC and the state machine.
+- **Idle.** The leader has 100 context switches per second, down from 385. Of its profile, 33% is Go's scheduler, 15% sending
+  heartbeats, 9% receiving peers' messages, 8% the monitor thread, 8% the build scheduler, 7% workers' calls and 5% shipping.
+  Fewer heartbeats would cost either failover time or tolerance of delays.
