@@ -56,6 +56,19 @@ func TestStalledLeaderDiskDelaysNoCommitAndMovesLeadership(t *testing.T) {
 	}
 }
 
+func TestLeaderWithASaturatedDiskKeepsItsRole(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	leader := r.foundRealm(3)[0]
+	require.Equal(t, api.StateLeader, leader.Status().State)
+	term := leader.Status().Term
+	leader.SyncLatency = 300 * time.Millisecond
+	for range 90 {
+		r.propose(leader, 1<<20)
+		r.RunFor(40 * time.Millisecond)
+	}
+	require.Equal(t, term, leader.Status().Term)
+}
+
 func TestFollowerWithAStalledDiskRefusesAtOnce(t *testing.T) {
 	r, a, b, _, _, _ := foundFiveNodes(t)
 	b.SyncLatency = time.Hour

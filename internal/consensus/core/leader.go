@@ -13,6 +13,8 @@ const (
 	slowSyncLatency  = 100 * time.Millisecond
 	stallTimeout     = 2 * time.Second
 	fasterPeerFactor = 4
+	// A disk that writes saturatedBytes within stallTimeout is not stalled. The same load would saturate a successor.
+	saturatedBytes = 32 << 20
 )
 
 // leadership is the state of a leader. It is cleared at every change of role.
@@ -27,6 +29,8 @@ type leadership struct {
 	lastConnected time.Duration
 	// stallDuration is the time spent in slow writes or backlogged since the last fast write.
 	stallDuration time.Duration
+	// stallWrittenBytes counts the entries whose write began in that time.
+	stallWrittenBytes int64
 	// changeIndex is the index of the last membership change proposed in this term.
 	changeIndex uint64
 }
@@ -61,8 +65,8 @@ func (c *Core) checkLeaderDisk() {
 	l, backlogged := &c.leadership, c.isBacklogged() || c.applier.install != nil || c.isTaskStalled()
 	latency := max(c.writer.latency.lastSample, c.measureWriteAge())
 	switch {
-	case latency < slowSyncLatency && !backlogged:
-		l.stallDuration = 0
+	case latency < slowSyncLatency && !backlogged, l.stallWrittenBytes >= saturatedBytes:
+		l.stallDuration, l.stallWrittenBytes = 0, 0
 	case c.writer.inFlight != nil || backlogged:
 		l.stallDuration += c.config.HeartbeatInterval
 	}

@@ -119,6 +119,7 @@ func (c *Core) TakeWrite() *wire.Record {
 		c.state.Witnessed = c.collectWitnessed()
 		record.State, w.lastStateWrite = new(c.state), c.now
 	}
+	c.leadership.stallWrittenBytes += w.pendingBytes
 	w.pending, w.pendingBytes, w.dirty, w.stateDirty = wire.Record{}, 0, false, false
 	w.inFlight, w.inFlightLastIndex, w.startedAt = &record, c.log.lastIndex(), c.now
 	w.afterInFlight, w.afterPending = w.afterPending, w.afterInFlight
