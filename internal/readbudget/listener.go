@@ -1,17 +1,21 @@
 package readbudget
 
 import (
+	"log/slog"
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
 // WrapListener returns a listener whose connections charge their reads to b.
 func (b *Budget) WrapListener(inner net.Listener, maxConnections int) *Listener {
 	l := &Listener{Listener: inner, budget: b, slots: make(chan struct{}, maxConnections), closed: make(chan struct{})}
 	l.signalClose = sync.OnceFunc(func() { close(l.closed) })
+	l.warnings.Interval = time.Minute
 	return l
 }
 
@@ -21,6 +25,7 @@ type Listener struct {
 	budget *Budget
 	// slots has an item for each open connection.
 	slots, closed chan struct{}
+	warnings      rate.Sometimes
 	signalClose   func()
 }
 
@@ -35,6 +40,11 @@ func (l *Listener) Close() error {
 
 // Accept implements net.Listener.
 func (l *Listener) Accept() (net.Conn, error) {
+	if len(l.slots) == cap(l.slots) {
+		l.warnings.Do(func() {
+			slog.Warn("new client connections wait, because the port has reached its limit", "address", l.Addr().String(), "limit", cap(l.slots))
+		})
+	}
 	select {
 	case l.slots <- struct{}{}:
 	case <-l.closed:

@@ -3,7 +3,8 @@ package grpcapi
 import (
 	"context"
 	"encoding/binary"
-	"sync/atomic"
+	"errors"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -21,13 +22,19 @@ const (
 	maxUnchargedBytes = 256 << 10
 	// requestBudgetBytes bounds the sum of the reservations.
 	requestBudgetBytes = 96 << 20
+	// reservationTimeout ends a call that has stopped sending. It allows the largest message at 2 Mbit/s.
+	reservationTimeout = 2 * time.Minute
 )
 
-// messageReader is the part of gRPC's transport stream that yields a message's
-// size before its bytes. RecvMsg would buffer the whole message first.
+// errSlowSender is not an api.Error, which would also refuse earlier appends that may still commit.
+var errSlowSender = status.Errorf(codes.Unavailable, "a large request was not complete within %v", reservationTimeout)
+
+// messageReader is the part of gRPC's transport stream that yields a message's size
+// before its bytes, and can end a blocked read. RecvMsg would buffer the whole message first.
 type messageReader interface {
 	ReadMessageHeader(header []byte) error
 	Read(byteCount int) (mem.BufferSlice, error)
+	WriteStatus(final *status.Status) error
 }
 
 // budgetedStream reserves memory before it receives a large message. Until then,
@@ -43,21 +50,20 @@ type budgetedStream struct {
 	reader messageReader
 	info   *grpc.StreamServerInfo
 	budget *semaphore.Weighted
-	// reservedBytes is also released when the context ends, because a goroutine of the handler can outlast it.
-	reservedBytes atomic.Int64
-	stopRelease   func() bool
-	retainedBytes int
+	// endReservation is nil without a reservation, which also ends with the call.
+	endReservation context.CancelFunc
+	retainedBytes  int
 }
 
-// newRequestBudget returns an interceptor for the client-streaming calls of every service. It must be the first one.
+// newRequestBudget returns an interceptor for the client-streaming calls of every service, except
+// Restore, which is long and retains no messages. It must be the first interceptor.
 func newRequestBudget() grpc.StreamServerInterceptor {
 	budget := semaphore.NewWeighted(requestBudgetBytes)
 	return func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		if !info.IsClientStream {
+		if !info.IsClientStream || info.FullMethod == pb.Maintenance_Restore_FullMethodName {
 			return handle(server, stream)
 		}
 		budgeted := &budgetedStream{ServerStream: stream, reader: grpc.ServerTransportStreamFromContext(stream.Context()).(messageReader), info: info, budget: budget}
-		defer budgeted.releaseBytes()
 		return handle(server, budgeted)
 	}
 }
@@ -72,7 +78,7 @@ func (s *budgetedStream) RecvMsg(message any) error {
 	if err != nil {
 		return err
 	}
-	if s.retainedBytes += byteCount; s.retainedBytes > maxUnchargedBytes && s.reservedBytes.Load() == 0 {
+	if s.retainedBytes += byteCount; s.retainedBytes > maxUnchargedBytes && s.endReservation == nil {
 		if err := s.reserveBytes(int64(byteCount)); err != nil {
 			return err
 		}
@@ -117,16 +123,20 @@ func (s *budgetedStream) reserveBytes(byteCount int64) error {
 			return err
 		}
 	}
-	s.reservedBytes.Store(byteCount)
-	if s.stopRelease != nil {
-		s.stopRelease()
-	}
-	s.stopRelease = context.AfterFunc(s.Context(), s.releaseBytes)
+	reservation, cancel := context.WithTimeoutCause(s.Context(), reservationTimeout, errSlowSender)
+	s.endReservation = cancel
+	context.AfterFunc(reservation, func() {
+		if errors.Is(context.Cause(reservation), errSlowSender) {
+			_ = s.reader.WriteStatus(status.Convert(errSlowSender))
+		}
+		s.budget.Release(byteCount)
+	})
 	return nil
 }
 
 func (s *budgetedStream) releaseBytes() {
-	if byteCount := s.reservedBytes.Swap(0); byteCount > 0 {
-		s.budget.Release(byteCount)
+	if s.endReservation != nil {
+		s.endReservation()
+		s.endReservation = nil
 	}
 }

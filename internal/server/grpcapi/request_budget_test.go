@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
@@ -30,12 +32,10 @@ func TestLargeRequestsShareABudgetThatDoesNotDelaySmallOnes(t *testing.T) {
 		backend, large := &blockingBackend{}, newRequest("a/b")
 		large.Appends[0].Events = []*pb.NewEvent{{Data: make([]byte, api.MaxAppendBytes)}}
 		store, failures := connectStandardClient(t, backend), make(chan error, 20)
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
 		for len(failures) == 0 {
 			require.Less(t, backend.blockedCount.Load(), int64(16))
 			go func() {
-				_, err := store.Append(ctx, large)
+				_, err := store.Append(t.Context(), large)
 				failures <- err
 			}()
 			synctest.Wait()
@@ -49,7 +49,7 @@ func TestLargeRequestsShareABudgetThatDoesNotDelaySmallOnes(t *testing.T) {
 		}
 		synctest.Wait()
 		require.EqualValues(t, 1, backend.callCount.Load())
-		cancel()
+		require.Equal(t, codes.Unavailable, status.Code(<-failures), "a reservation times out")
 		synctest.Wait()
 		require.EqualValues(t, 2, backend.callCount.Load())
 
