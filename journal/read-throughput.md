@@ -80,3 +80,24 @@ encoding is the smaller cost.
 | Type filter that matches 1%, 14 µs per event | Every block has a match, so every block is decoded |
 | HTTP append, about 100 µs | 43% in net/http outside our handler, 22% in system calls overall, 3% decoding JSON |
 | Import, 92,000–98,000 events/s | The client needs 5.6 µs per line (loaded), because it checks the whole file first, and it has one batch in flight to keep the order |
+
+## Second pass
+
+Five 7-core nodes on 18 vCPUs of a busy host: two runs before and one after, so only large differences count.
+
+| Change | Cell, thousand events/s | Before | After |
+| --- | --- | --- | --- |
+| A page's first chunks are written while later ones are encoded | HTTP replay | 820, 842 | 1,120 |
+| | Server-sent events | 993, 1,110 | 1,380 |
+| | CLI replay | 734, 995 | 1,070 |
+| An import parses in parallel, copies base64 once less, and overlaps batches that share no stream (not measured apart) | 10 KiB | 5.2, 5.5 | 10.0 |
+| | 1 MiB | 0.049, 0.057 | 0.080 |
+| | Sensor readings, whose batches share streams | 85, 100 | 113 |
+
+Two gaps were partly the benchmark's. The first interface filled the index cache for the others, and the HTTP cell included opening
+1,000 connections. Both now have a warm-up, so their figures are **not comparable** with earlier ones: cold streams 24,000/s through
+the Go client against 34,000/s, and an HTTP append p99 of 37 ms.
+
+- JSON replay spends 28% of its CPU time checking that payloads are JSON.
+- Filtered replays spend 77–89% decoding blocks, on the half of the cores that reads may use.
+- 50,000 instead of 25,000 live pages per second did not lower the delivery p99: 143 against 134 ms, one noisy run each.

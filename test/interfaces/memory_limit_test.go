@@ -84,8 +84,9 @@ func measureMemory(b *testing.B, prepare func(*limitedRealm)) {
 	term := r.readMetric("realmlog_term")
 	prepare(r)
 	require.NoError(b, r.repeatCalls())
-	require.Equal(b, term, r.readMetric("realmlog_term"))
-	b.ReportMetric(float64(readPeakResidentBytes(b, local.Realm("hq").Nodes)>>20), "peak-MiB")
+	peakMiB := readPeakResidentBytes(b, local.Realm("hq").Nodes) >> 20
+	require.Equal(b, term, r.readMetric("realmlog_term"), "the Raft term, with a peak of %d MiB", peakMiB)
+	b.ReportMetric(float64(peakMiB), "peak-MiB")
 	b.ReportMetric(0, "ns/op")
 }
 
