@@ -58,3 +58,6 @@ A waiting stream still holds its window of 1 MiB, so well over 1,000 clients tha
 
 With 1 MiB events the leader took its saturated disk for a stalled one, and transferred its role after 2 s in both runs. Writing
 32 MiB now resets that timer.
+
+**Open:** all loads together caused no OOM kill in five runs; the three with a recorded peak had 1,102, 1,109 and 1,193 MiB. But the
+term rose in three of the four runs after that change, and the fourth completed only 24 calls in 5 s. The cause was not investigated.
