@@ -20,8 +20,6 @@ const (
 	maxQueuedBytes = 64 << 20
 	// minChargedBytes is what a smaller request counts, which bounds the queue at 32,768 requests.
 	minChargedBytes = 2 << 10
-	// smallBatchCount is the count of queued requests below which the sender yields once.
-	smallBatchCount = 16
 	// deliveryGroupCount bounds the callers that one goroutine wakes. Each takes about 1 µs, mostly in cache misses.
 	deliveryGroupCount = 64
 	// cancellationCheckInterval bounds how long Append outlasts its context.
@@ -164,8 +162,8 @@ func (s *appendStream) sendRequests(stream pb.Store_AppendStreamClient) {
 		case <-s.session.ctx.Done():
 			return
 		}
-		if len(calls) > 1 && s.queue.Load().queuedBytes.Load() < smallBatchCount*minChargedBytes {
-			// Under load, let the callers that are already runnable join a small batch.
+		if len(calls) > 1 {
+			// Under load, let the callers that are already runnable join this batch.
 			runtime.Gosched()
 		}
 		calls = s.registerQueuedCalls(calls[:0])
