@@ -30,6 +30,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [read-generations](read-generations.md) | How does a reader notice a replaced history? |
 | [client-protocol](client-protocol.md) | How does the client multiplex, retry and fail over? |
 | [append-throughput](append-throughput.md) | What limits appends per second? |
+| [append-cost](append-cost.md) | Where does the CPU time of an append go? |
 | [append-latency](append-latency.md) | What costs time and CPU at low rates? |
 | [wake-ups](wake-ups.md) | How does a commit avoid waking threads? |
 | [rebuild](rebuild.md) | Why does a rebuild raise the live p99? |

@@ -86,6 +86,7 @@ predecessor was rejected on paper: its page faults would still fall within a few
 
 The remaining profile is flat: 16% thread wake-ups and switches, about a fifth block encoding, 5% prefetches, 4% SHA-256
 and 3% copies. Not tried: hashing or indexing on a further goroutine, and followers that copy the leader's encoded blocks.
+[The cost of an append](append-cost.md) continues from here.
 
 ## A large realm
 

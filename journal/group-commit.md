@@ -21,7 +21,7 @@ is 36% system calls and 28% copying and clearing memory; the Raft library's own 
 
 The first rule has the better median at a low rate, by up to 0.4 ms. A fixed window of two entries was rejected on
 paper: the second entry is cut with one command and occupies the disk while the others wait, so the mean rises from 1.5
-to 2.5 syncs. Cutting also when the leader's disk is idle gained nothing (`append-latency.md`). The threshold later became 128 KiB (`append-throughput.md`).
+to 2.5 syncs. Cutting also when the leader's disk is idle gained nothing (`append-latency.md`). The threshold later became 128 KiB (`append-throughput.md`), then 64 KiB (`append-cost.md`).
 
 ## Fewer messages
 
