@@ -2,7 +2,7 @@
 
 Problem: `realmlog bench catchup --sites 8 --events 1000000` gave 0.4 to 1.4 million events/s, depending on the baseline that
 the pacer had learned, and the p99 at headquarters still rose 2.3 to 3.2 times. The goal was 3 million/s within twice the p99.
-**Either half is reached on one host, but not both together.**
+**It is missed on one host.** A fixed rate gave 3.2 million/s at 2.5 to 2.9 times the p99, and 2.3 million/s at 2.0 to 2.1 times.
 
 Unless stated, figures are single runs of that command with `--warmup 1s --baseline 3s` on a 32-vCPU virtual machine that ran
 nothing else. Its host was shared, and in some series contended. A fixed rate replaced the pacer, so that designs compare at equal load.
@@ -79,9 +79,39 @@ that needs 5 ms for one unit limits a node to 50 MB/s.
 It compared a mean with a baseline, started at 8 MiB/s, and could correct a low baseline only at that rate, with a time constant of 10 s. Each site paced its sending
 by the same rule, and a finished transfer kept its share for 2 s. Now:
 
-- The leader counts commits above 1.7 times the baseline's p95, and holds their share at 2%. One stall costs at most 10% of the rate per step.
+- The leader counts commits above 1.7 times the baseline's p95, and holds their share at 2%. A step lowers the rate by at most 10%, or by 30% if most commits are far too slow.
 - When the rate has halved, it almost stops for a second and measures the baseline again. In the model of `pacer_test.go`, a missing baseline,
   or one of a sixth of the true value, changes the mean rate of a minute by less than 20%.
 - It starts at 6 MiB/s per core. 200 commits per second cannot show a tail within a catch-up of three seconds.
 - A sent byte counts a quarter.
 
+## Results with the pacer
+
+The host was heavily contended in both series: the vCPUs waited 110 to 770 s for it per pair of runs, against 0.4 to 18 s in the writeback table.
+Both precede the 30% decrease, which was tested only in the model. Indexes were complete within 0.21 s after the catch-up in each run.
+
+| First series, alternating | Million events/s | p99 ratio at headquarters | At the worst site |
+| --- | --- | --- | --- |
+| 5a41a3a, before these and unrelated changes | 0.52, 0.54, 0.43 | 2.55, 2.50, 2.19 | 2.06, 2.08, 2.05 |
+| All changes | 1.79, 1.11, 0.95 | 2.86, 5.18, 4.15 | 2.93, 3.90, 3.34 |
+| With only 1 s of load before the heal, as in the peer comparison | 1.71, 1.56, 1.25 | 3.19, 1.97, 5.32 | 2.28, 1.71, 5.30 |
+| 4 × 2 million; `--tls`; `--sync-delay 10ms` | 1.55; 1.13; 1.51 | 2.50; 2.04; 2.70 | 2.51; 2.07; 1.21 |
+
+| Second series | Million events/s | p99 ratio at headquarters | At the worst site |
+| --- | --- | --- | --- |
+| All changes | 1.40, 1.42, 1.00 | 2.00, 2.44, 2.24 | 1.51, 2.22, 1.74 |
+| Yields never skipped | 1.29, 1.26, 1.01 | 2.02, 1.71, 1.90 | 1.71, 1.49, 1.61 |
+| 40 one-node sites × 300,000; p99 of 69 ms | 1.52 | 2.69 | 1.98 |
+| One site × 4 million | 0.55 | 2.21 | 1.77 |
+| Four cores per node | 0.62 | 1.62 | 1.56 |
+| 10 Mbit/s and 100 ms; 96% of the link | 0.25 | 2.07 | 1.79 |
+| `--tls`; `--sync-delay 10ms` | 1.09; 1.13 | 3.02; 2.62 | 2.38; 1.29 |
+
+In the calmer series of the writeback table, a threshold of 1.8 times the p95 plus 1 ms gave 1.95 and 2.43 million/s at ratios of 3.21 and 2.16,
+so it was lowered.
+
+## Not tried
+
+- Building each index run on one node and copying it. Every node still spends about as much CPU per event as before.
+- Skipping yields only after several long ones. Never skipping had the lower ratio in two of three pairs.
+- Faster redialing. The last site resumes 0.3 to 1.1 s after the heal, of the 2.7 s that 3 million/s allow here.

@@ -74,5 +74,8 @@ func measureRealmlogCatchup(ctx context.Context, t trial) (sample, error) {
 		return nil, err
 	}
 	result := part.Summarize()
-	return sample{rowCatchup: result.EventsPerSecond, "seconds": result.CatchupSeconds, "resume_seconds": result.ResumeSeconds, "hq_p99_ms": result.HQ.P99During}, nil
+	return sample{
+		rowCatchup: result.EventsPerSecond, keyCatchupIndexed: float64(result.BacklogEvents) / result.IndexedSeconds,
+		"seconds": result.CatchupSeconds, "resume_seconds": result.ResumeSeconds, "hq_p99_ms": result.HQ.P99During, "hq_p99_ratio": result.HQ.P99Ratio,
+	}, nil
 }

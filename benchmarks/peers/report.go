@@ -24,6 +24,9 @@ const (
 	rowDisk          = "disk_bytes"
 )
 
+// keyCatchupIndexed is the catch-up rate until every node has also indexed the events.
+const keyCatchupIndexed = "catchup_indexed"
+
 var allRows = []string{rowCatchup, rowThroughput, rowLatency750, rowLatency10000, rowCPU, rowReplay, rowFailoverKill, rowFailoverPause, rowDisk}
 
 // unitRate is the only unit in which a higher value is better.
@@ -140,6 +143,9 @@ func (r *report) writeTable(output io.Writer, rows []string) error {
 			cells = append(cells, peer.system+" "+peer.settings)
 		}
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
+		if indexed := r.findBestSeries(keyCatchupIndexed, systemRealmlog); row == rowCatchup && indexed != nil {
+			fmt.Fprintf(table, "%s\t%s\t%s\t-\t-\t\n", keyCatchupIndexed, unitRate, indexed)
+		}
 	}
 	return table.Flush()
 }

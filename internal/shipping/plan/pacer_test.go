@@ -38,8 +38,9 @@ func (r *pacerRun) runFor(duration time.Duration, medianAt func(rate float64) ti
 		r.sample.End++
 		r.sample.PacedBytes += uint64(r.pacer.Rate() * PacerInterval.Seconds())
 		meanRate += r.pacer.Rate() / float64(stepCount)
+		median := medianAt(r.pacer.Rate())
 		for range 20 {
-			r.sample.CommitLatencies.Record(time.Duration(float64(medianAt(r.pacer.Rate())) * math.Exp(r.random.NormFloat64()/5)))
+			r.sample.CommitLatencies.Record(time.Duration(float64(median) * math.Exp(r.random.NormFloat64()/5)))
 		}
 		r.now = r.now.Add(PacerInterval)
 		r.pacer.Step(r.now, view, r.sample)
@@ -60,10 +61,25 @@ func TestPacerNearsTheCapacityWithoutDoublingTheP99(t *testing.T) {
 	const baseline = 10 * time.Millisecond
 	for _, capacity := range []float64{20 << 20, 200 << 20, 2000 << 20} {
 		run := startPacerRun(10*time.Second, baseline)
-		run.runFor(10*time.Second, newLatencyModel(baseline, capacity))
 		meanRate, p99 := run.runFor(time.Minute, newLatencyModel(baseline, capacity))
-		require.Greater(t, meanRate/capacity, 0.7)
+		require.InDelta(t, 1, meanRate/capacity, 0.3)
 		require.Less(t, p99.Seconds(), 2*p99Factor*baseline.Seconds())
+	}
+}
+
+func TestPacerFindsTheCapacityOfSlowAndFastDisks(t *testing.T) {
+	const baseline = 10 * time.Millisecond
+	for _, capacity := range []float64{20 << 20, 200 << 20, 2000 << 20} {
+		var slowTime time.Duration
+		meanRate, _ := startPacerRun(10*time.Second, baseline).runFor(time.Minute, func(rate float64) time.Duration {
+			latency := time.Duration(float64(baseline) * max(1, 1.5*rate/capacity))
+			if latency > 2*baseline {
+				slowTime += PacerInterval
+			}
+			return latency
+		})
+		require.InDelta(t, 1, meanRate/capacity, 0.3)
+		require.Less(t, slowTime, time.Minute/100)
 	}
 }
 

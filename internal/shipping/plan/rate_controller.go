@@ -28,6 +28,9 @@ const (
 	targetSlowShare = 0.02
 	maxSlowShare    = 0.12
 	minStepSamples  = 20
+	// If most commits take overloadFactor times the slow latency, the rate is far too high.
+	overloadFactor   = 1.2
+	fastRateDecrease = 0.7
 	// After fastIncreaseSteps without a slow commit, the rate is far too low.
 	fastIncreaseSteps = 10
 	fastRateIncrease  = 1.05
@@ -109,12 +112,15 @@ func (c *rateController) adjustRate(step *feedback) {
 		c.continueProbe(&step.latencies)
 		return
 	}
-	slowCount := step.latencies.CountAtLeast(c.computeSlowLatency(step.hasAppends))
-	slowShare := min(float64(slowCount)/float64(max(step.latencies.CountSamples(), minStepSamples)), maxSlowShare)
+	slowLatency, sampleCount := c.computeSlowLatency(step.hasAppends), max(step.latencies.CountSamples(), minStepSamples)
+	slowShare := min(float64(step.latencies.CountAtLeast(slowLatency))/float64(sampleCount), maxSlowShare)
 	if step.realm.Congested {
 		slowShare = maxSlowShare
 	}
 	factor := 1 + targetSlowShare - slowShare
+	if 2*step.latencies.CountAtLeast(time.Duration(overloadFactor*float64(slowLatency))) > sampleCount {
+		factor = fastRateDecrease
+	}
 	if c.stepsWithoutSlow++; slowShare > 0 {
 		c.stepsWithoutSlow = 0
 	} else if c.stepsWithoutSlow > fastIncreaseSteps {
