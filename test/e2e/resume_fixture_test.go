@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/kurrent-io/KurrentDB-Client-Go/kurrentdb"
 	"github.com/stretchr/testify/require"
@@ -37,6 +38,7 @@ func (f restoreFleet) listResumers(realm string) map[string]resumeFunc {
 	resumers := map[string]resumeFunc{
 		"SSE stream":       merged.newEventSource("/v1/streams/" + forkedStream),
 		"KurrentDB merged": merged.resumeKurrentAll, "KurrentDB stream": merged.resumeKurrentStream,
+		"KurrentDB merged read": merged.resumeKurrentRead,
 	}
 	for order, reader := range map[string]tokenReader{"merged": merged, "realm": byPosition} {
 		resumers["HTTP "+order], resumers["SSE "+order] = reader.resumeHTTP, reader.newEventSource(reader.formatReplayPath())
@@ -129,12 +131,31 @@ func (r tokenReader) resumeCommand(_ context.Context, token string) (string, str
 	return event.ID, event.Cursor.String(), err
 }
 
-func (r tokenReader) receiveKurrentEvent(subscribe func(*kurrentdb.Client) (*kurrentdb.Subscription, error)) (kurrentdb.RecordedEvent, error) {
+func (r tokenReader) connectKurrent() *kurrentdb.Client {
 	config, err := kurrentdb.ParseConnectionString("kurrentdb://" + r.Node(r.realm+"-1").GRPCAddress + "?tls=false")
 	require.NoError(r.t, err)
 	config.Logger = kurrentdb.NoopLogging()
 	connection, err := kurrentdb.NewClient(config)
 	require.NoError(r.t, err)
+	return connection
+}
+
+// resumeKurrentRead skips the first event, because a read includes its start.
+func (r tokenReader) resumeKurrentRead(ctx context.Context, token string) (string, string, error) {
+	connection := r.connectKurrent()
+	defer connection.Close()
+	events, err := connection.ReadAll(ctx, kurrentdb.ReadAllOptions{From: kurrentdb.Position{Commit: r.parseToken(token)}}, 1000)
+	for index := 0; err == nil; index++ {
+		var next *kurrentdb.ResolvedEvent
+		if next, err = events.Recv(); err == nil && index > 0 && strings.HasSuffix(next.Event.StreamID, "orders") {
+			return string(next.Event.Data), fmt.Sprint(next.Event.Position.Commit), nil
+		}
+	}
+	return "", "", err
+}
+
+func (r tokenReader) receiveKurrentEvent(subscribe func(*kurrentdb.Client) (*kurrentdb.Subscription, error)) (kurrentdb.RecordedEvent, error) {
+	connection := r.connectKurrent()
 	defer connection.Close()
 	subscription, err := subscribe(connection)
 	for err == nil {

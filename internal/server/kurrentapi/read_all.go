@@ -47,10 +47,20 @@ func (a *allReader) serveRead(startsAtEnd bool) error {
 		a.request.After = 0
 	case startsAtEnd, a.isBackward && a.request.After == 0:
 		a.request.After, a.request.Limit, a.remainingCount = 0, 1, 0
-	case !a.isBackward:
-		a.request.After = max(a.request.After, 1) - 1
+	case !a.isBackward && a.request.After > 0:
+		if err := a.includeStart(); err != nil {
+			return err
+		}
 	}
 	return a.sendPages()
+}
+
+// includeStart moves the request before its start. It checks the start itself first, because the
+// predecessor of the first event that a restore lost is a valid cursor. A backward read accepts a start past the end.
+func (a *allReader) includeStart() error {
+	_, err := a.backend.ReadEvents(a.ctx, api.ReadEventsRequest{After: a.request.After, Backward: true, Limit: 1})
+	a.request.After--
+	return err
 }
 
 func (a *allReader) serveSubscription(startsAtEnd bool) error {
