@@ -5,6 +5,9 @@
 //
 //	go test ./test/fault -run TestSoak -v -timeout 0 -duration 1h
 //
+// With -upgrade-from, an earlier binary starts the fleet and is replaced under load. The class
+// "full" mounts a small file system for each node, so its command needs the prefix `unshare -rm`.
+//
 // A seed fixes the topology and the sequence of faults, but not the timing of
 // processes. A failed run keeps its history; REALMLOG_TEST_KEEP=1 also keeps logs and data.
 package fault

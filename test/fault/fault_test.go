@@ -31,6 +31,9 @@ func init() {
 	flag.IntVar(&soakPlan.nodeCores, "node-cores", 0, "GOMAXPROCS of a site node; 0 derives it from the size of the fleet")
 	flag.IntVar(&soakPlan.Workers, "workers", 2, "workers per realm; 0 disables builds")
 	flag.Float64Var(&soakPlan.extendedRate, "extended-rate", 0, "further requests per second and realm, of all forms and through all interfaces; above 0 it enables TLS")
+	flag.StringVar(&soakPlan.previousExecutable, "upgrade-from", "", "absolute path of an earlier binary that starts the fleet; realms need 3 nodes or more")
+	flag.StringVar(&soakPlan.upgradedRealms, "upgrade-realms", "", "comma-separated realms that are upgraded from that binary; empty means all")
+	flag.StringVar(&soakPlan.deniedSystemCall, "deny", "", "system call that fails with EPERM: io_uring_setup or io_uring_enter")
 	flag.BoolVar(&soakPlan.hasRandomTopology, "random-topology", true, "add random links and mirrors between sites")
 	flag.DurationVar(&soakPlan.faultInterval, "fault-interval", 4*time.Second, "longest time between two faults of one realm")
 	flag.DurationVar(&soakPlan.linkOutage, "link-outage", 40*time.Second, "longest outage of a link")
@@ -44,7 +47,7 @@ func TestSoak(t *testing.T) {
 	}
 	p := soakPlan
 	p.Seed, p.faultClasses = cmp.Or(p.Seed, uint64(rand.Uint32())), strings.Fields(strings.ReplaceAll(*soakFaults, ",", " "))
-	require.Subset(t, append([]string{classMember}, faultClasses...), p.faultClasses, "-faults has an unknown class")
+	require.Subset(t, append([]string{classMember, classFull}, faultClasses...), p.faultClasses, "-faults has an unknown class")
 	runPlan(t, p)
 }
 
@@ -69,6 +72,17 @@ func requireCoverage(t *testing.T, p plan, countNames ...string) {
 func TestPromisesHoldUnderProcessAndClockFaults(t *testing.T) {
 	p := newShortPlan(1, harness.Shape{HQNodes: 5}, classKill, classPause, classOutage, classClock)
 	requireCoverage(t, p, "append/duplicate", "append/wrong_expected_version", "append/event_id_conflict", "append/outcome_unknown")
+}
+
+func TestPromisesHoldWithoutIOUring(t *testing.T) {
+	t.Parallel()
+	for systemCall := range deniableSystemCalls {
+		t.Run(systemCall, func(t *testing.T) {
+			p := newShortPlan(9, harness.Shape{HQNodes: 3}, classKill, classOutage)
+			p.deniedSystemCall = systemCall
+			requireCoverage(t, p)
+		})
+	}
 }
 
 func TestPromisesHoldUnderPeerPartitions(t *testing.T) {

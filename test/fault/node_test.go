@@ -39,6 +39,7 @@ func listNodeFaults() []nodeFault {
 		{classPartition, "slow peer links", newPeerLinkFault(linkproxy.Settings{RTTMilliseconds: 200, JitterMilliseconds: 800})},
 		{classPartition, "peer links drop large messages", newPeerLinkFault(linkproxy.Settings{MTUBytes: 600})},
 		{classMember, "remove, and add with an empty disk", injectReplacement},
+		{classFull, "full disk", injectFullDisk},
 	}
 	for _, fault := range diskFaults {
 		faults = append(faults, nodeFault{classDisk, fault.name, fault.injectAndRestart})

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,6 +32,7 @@ const (
 	classWorker    = "worker"
 	classLink      = "link"
 	classMember    = "member"
+	classFull      = "full"
 )
 
 // faultClasses are the default of TestSoak. A further class would change the plan of each seed.
@@ -51,6 +53,10 @@ type plan struct {
 	nodeCores int
 	// extendedRate, if positive, enables TLS and a traffic.ExtendedWorkload of that rate.
 	extendedRate float64
+	// previousExecutable, if set, starts the fleet. The comma-separated upgradedRealms, or all, get a rolling upgrade.
+	previousExecutable, upgradedRealms string
+	// deniedSystemCall, if set, fails in every process of the fleet.
+	deniedSystemCall string
 
 	duration, faultInterval, linkOutage, settleTimeout, idleDuration time.Duration
 }
@@ -64,6 +70,8 @@ type injector struct {
 	local   *harness.Fleet
 	session *traffic.Session
 	links   []checker.Link
+	// executable is the binary of the checkout.
+	executable string
 }
 
 // faultSource injects one fault and ends it. Each source is called repeatedly on a goroutine of its own.
@@ -87,7 +95,8 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	if p.extendedRate > 0 {
 		options.CertificateDirectory = configureExtendedLoad(t, p, &config)
 	}
-	i := &injector{plan: p, t: t, local: harness.Start(t, options), links: config.Links}
+	i := &injector{plan: p, t: t, links: config.Links, executable: harness.BuildBinary(t)}
+	i.startFleet(options)
 	directory := i.startSession(config)
 
 	stopUsageLog := i.startUsageLog()
@@ -107,6 +116,18 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	require.NoError(t, err)
 	t.Logf("seed %d: %s", p.Seed, encoded)
 	return report
+}
+
+func (i *injector) startFleet(options harness.Options) {
+	options.Executable = cmp.Or(i.previousExecutable, i.executable)
+	if i.deniedSystemCall != "" {
+		options.Executable = createLauncher(i.t, options.Executable, i.deniedSystemCall)
+	}
+	i.local = harness.Start(i.t, options)
+	if i.hasClass(classFull) {
+		require.False(i.t, i.hasClass(classDisk) || i.hasClass(classMember), "class %q excludes those that remove data directories", classFull)
+		mountSmallDisks(i.t, i.local)
+	}
 }
 
 func (i *injector) recordHistory(random *rand.Rand) error {
@@ -150,7 +171,14 @@ func (i *injector) startSession(config traffic.Config) string {
 func (i *injector) listSources() (sources []faultSource) {
 	for _, realm := range i.local.Realms() {
 		faults := realmInjector{injector: i, realm: realm}
-		sources = append(sources, faults.injectNodeFaults)
+		needsUpgrade := i.upgradesRealm(realm.Name)
+		sources = append(sources, func(ctx context.Context, random *rand.Rand) error {
+			if needsUpgrade {
+				needsUpgrade = false
+				return faults.upgradeNodes(ctx)
+			}
+			return faults.injectNodeFaults(ctx, random)
+		})
 		if i.hasClass(classClock) && len(realm.Nodes) >= 3 {
 			sources = append(sources, faults.stepClock)
 		}
