@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+// overloadRecorder has the outcome of each attempt to create a stream.
+type overloadRecorder struct {
+	// wasAcknowledged maps a stream to true, or to false after a refusal. It omits unknown outcomes.
+	wasAcknowledged sync.Map
+	overloadedCount atomic.Int64
+	isStopped       atomic.Bool
+}
+
+// runWriter appends through writer, and reads each acknowledged event through reader.
+func (r *overloadRecorder) runWriter(ctx context.Context, writerIndex int, writer, reader api.Store) error {
+	for index := 0; !r.isStopped.Load() && ctx.Err() == nil; index++ {
+		request := newNumberedAppend(fmt.Sprintf("hq/%d/%d", writerIndex, index), 0)
+		request.Events[0].Data, request.Events[0].Binary = make([]byte, 16<<10), true
+		switch _, err := writer.Append(ctx, request); api.CodeOf(err) {
+		case api.CodeOutcomeUnknown:
+		case api.CodeOverloaded, api.CodeUnavailable:
+			r.wasAcknowledged.Store(request.Stream, false)
+			if api.CodeOf(err) == api.CodeOverloaded && !client.IsQueueFull(err) {
+				r.overloadedCount.Add(1)
+			}
+			time.Sleep(50 * time.Millisecond)
+		default:
+			r.wasAcknowledged.Store(request.Stream, true)
+			if err == nil && writerIndex%16 == 0 {
+				_, err = reader.ReadStream(ctx, api.ReadStreamRequest{Stream: request.Stream})
+			}
+			if err != nil && !api.IsTransient(err) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func TestAppendsRefusedUnderLastingOverloadAreAbsentAfterAFailover(t *testing.T) {
+	t.Parallel()
+	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3}})
+	var stores []api.Store
+	for _, name := range local.ListNodeNames("hq") {
+		stores = append(stores, newSingleAttemptClient(t, local, name))
+	}
+	var recorder overloadRecorder
+	writers, ctx := errgroup.WithContext(t.Context())
+	setSyncDelays := func(delay time.Duration) {
+		for _, name := range local.ListNodeNames("hq") {
+			local.SetSyncDelay(name, delay)
+		}
+	}
+	setSyncDelays(100 * time.Millisecond)
+	// Each node gets 8 MiB, far below its fixed limits, so only the latency target causes refusals.
+	for index := range 3 * 512 {
+		writers.Go(func() error { return recorder.runWriter(ctx, index, stores[index%3], stores[(index+1)%3]) })
+	}
+	startedAt := time.Now()
+	harness.WaitUntil(t, func(context.Context) error {
+		// A constant delay would become the nodes' usual latency.
+		setSyncDelays(100*time.Millisecond + time.Since(startedAt)%(8*time.Second)/8)
+		if recorder.overloadedCount.Load() < 1000 && ctx.Err() == nil {
+			return errors.New("fewer than 1000 appends were refused as overloaded")
+		}
+		return nil
+	})
+	local.Restart(local.WaitForLeader("hq").Name)
+	local.WaitForReady(local.ListNodeNames("hq")...)
+	recorder.isStopped.Store(true)
+	setSyncDelays(0)
+	require.NoError(t, writers.Wait())
+
+	isStored := map[string]bool{}
+	for event, err := range api.ReplayEvents(t.Context(), local.NewClient("hq"), api.ReadEventsRequest{}) {
+		require.NoError(t, err)
+		isStored[event.Stream] = true
+	}
+	for stream, wasAcknowledged := range recorder.wasAcknowledged.Range {
+		require.Equal(t, wasAcknowledged, isStored[stream.(string)], stream)
+	}
+	t.Logf("%d appends were stored and %d refused as overloaded", len(isStored), recorder.overloadedCount.Load())
+}
