@@ -20,9 +20,9 @@ type appendCall struct {
 	outcomes chan appendOutcome
 	// ctx is nil once the caller has been released.
 	ctx context.Context
-	// older links the queue of an appendStream, and queuedBytes sums the requests up to this one.
-	older       *appendCall
-	queuedBytes atomic.Int64
+	// older links the queue of an appendStream, and queuedBytes and queuedCount sum the requests up to this one.
+	older                    *appendCall
+	queuedBytes, queuedCount atomic.Int64
 	// queuedAt is a duration since the creation of the node. The sender of a failed attempt can still read it.
 	queuedAt atomic.Int64
 }

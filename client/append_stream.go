@@ -20,6 +20,10 @@ const (
 	maxQueuedBytes = 64 << 20
 	// minChargedBytes is what a smaller request counts, which bounds the queue at 32,768 requests.
 	minChargedBytes = 2 << 10
+	// overloadedQueueCount bounds the queue for overloadPeriod after the node has refused an append for
+	// overload. A longer queue would only add latency, and the node would spend its time on receiving and refusing it.
+	overloadedQueueCount = 2048
+	overloadPeriod       = time.Second
 	// deliveryGroupCount bounds the callers that one goroutine wakes. Each takes about 1 µs, mostly in cache misses.
 	deliveryGroupCount = 64
 	// cancellationCheckInterval bounds how long Append outlasts its context.
@@ -32,8 +36,9 @@ const (
 const _ = uint(wire.MaxNestedMessages - maxBatchBytes/2)
 
 // errQueueFull is formatted once, because refusals must be cheap under overload.
-var errQueueFull = api.Errorf(api.CodeOverloaded, "the client has reached its limit of %d appends or %d MiB that wait to be sent; retry later",
-	maxQueuedBytes/minChargedBytes, maxQueuedBytes>>20)
+var errQueueFull = api.Errorf(api.CodeOverloaded,
+	"the client has reached its limit of %d appends or %d MiB that wait to be sent (%d appends while the node is overloaded); retry later",
+	maxQueuedBytes/minChargedBytes, maxQueuedBytes>>20, overloadedQueueCount)
 
 // IsQueueFull reports whether err is an api.CodeOverloaded of the client's own queue of unsent appends, and not of a node.
 func IsQueueFull(err error) bool {
@@ -57,6 +62,8 @@ type appendStream struct {
 	// queue is the newest call that has not been sent, nil or closedQueue.
 	queue            atomic.Pointer[appendCall]
 	isCheckScheduled atomic.Bool
+	// overloadedUntil is the end of overloadPeriod, on the clock of appendCall.queuedAt.
+	overloadedUntil atomic.Int64
 
 	mutex        sync.Mutex
 	sentCalls    map[uint64]*appendCall
@@ -119,18 +126,19 @@ func (s *appendStream) releaseCanceledCalls() {
 
 func (s *appendStream) enqueue(call *appendCall) error {
 	for {
-		newest, queuedBytes := s.queue.Load(), int64(0)
+		newest, queuedBytes, queuedCount := s.queue.Load(), int64(0), int64(0)
 		if newest == closedQueue {
 			return s.refusal
 		}
 		if newest != nil {
-			queuedBytes = newest.queuedBytes.Load()
+			queuedBytes, queuedCount = newest.queuedBytes.Load(), newest.queuedCount.Load()
 		}
-		if queuedBytes > maxQueuedBytes {
+		if queuedBytes > maxQueuedBytes || queuedCount >= overloadedQueueCount && call.queuedAt.Load() < s.overloadedUntil.Load() {
 			return new(*errQueueFull)
 		}
 		call.older = newest
 		call.queuedBytes.Store(queuedBytes + int64(max(len(call.request), minChargedBytes)))
+		call.queuedCount.Store(queuedCount + 1)
 		if !s.queue.CompareAndSwap(newest, call) {
 			continue
 		}
@@ -238,6 +246,9 @@ func (s *appendStream) takeCalls(batch *pb.AppendOutcomeBatch) []appendAnswer {
 	answers := make([]appendAnswer, len(batch.Outcomes))
 	for index, outcome := range batch.Outcomes {
 		answers[index].outcome.results, answers[index].outcome.err = wire.FromOutcome(outcome)
+	}
+	if slices.ContainsFunc(answers, func(answer appendAnswer) bool { return api.CodeOf(answer.outcome.err) == api.CodeOverloaded }) {
+		s.overloadedUntil.Store(int64(time.Since(s.session.node.createdAt) + overloadPeriod))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
