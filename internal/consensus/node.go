@@ -45,6 +45,10 @@ type Node struct {
 	taskSignal, maintenanceSignal chan struct{}
 	failure                       chan error
 
+	// requestMutex is held by a request while it waits for mutex, so that the timer, the peers and the disk wait
+	// behind at most one request. Without spare CPU, each waiter can add a round of the scheduler to that time.
+	requestMutex sync.Mutex
+
 	mutex sync.Mutex
 	core  *core.Core
 	// elapsed is the monotonic time of the current step.
@@ -134,6 +138,13 @@ func (n *Node) lockCore() {
 	}
 }
 
+// lockForRequest calls lock, which takes mutex, for an exported method with any number of concurrent callers.
+func (n *Node) lockForRequest(lock func()) {
+	n.requestMutex.Lock()
+	defer n.requestMutex.Unlock()
+	lock()
+}
+
 func (n *Node) flushAndUnlock() {
 	output := n.core.Flush()
 	for _, envelope := range output.Messages {
@@ -182,7 +193,7 @@ func (n *Node) reportFailure(err error) {
 
 // Status returns the node's view of its realm.
 func (n *Node) Status() Status {
-	n.mutex.Lock()
+	n.lockForRequest(n.mutex.Lock)
 	defer n.mutex.Unlock()
 	return n.core.Status()
 }
@@ -192,7 +203,7 @@ func (n *Node) Changed() <-chan struct{} { return n.changed.Changed() }
 
 // Now returns the median of the members' wall clocks.
 func (n *Node) Now() time.Time {
-	n.lockCore()
+	n.lockForRequest(n.lockCore)
 	defer n.mutex.Unlock()
 	return n.core.Now()
 }

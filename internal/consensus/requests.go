@@ -21,7 +21,7 @@ const (
 // Propose submits commands on any node, without blocking. Each proposal ends
 // within a bounded time, and Fail may be called before Propose returns.
 func (n *Node) Propose(proposals ...Proposal) {
-	n.lockCore()
+	n.lockForRequest(n.lockCore)
 	if n.core.Propose(proposals...) {
 		n.flushAndUnlock()
 	} else {
@@ -90,8 +90,9 @@ func (n *Node) TransferLeadership(ctx context.Context) error {
 
 // awaitFuture calls start in a step and waits for its result. If ctx ends first, the error has cancellationCode.
 func (n *Node) awaitFuture(ctx context.Context, cancellationCode api.Code, start func() *core.Future) error {
-	var future *core.Future
-	n.step(func() { future = start() })
+	n.lockForRequest(n.lockCore)
+	future := start()
+	n.flushAndUnlock()
 	select {
 	case <-future.Done():
 		return future.Err()
