@@ -1,7 +1,13 @@
 package memory
 
 import (
+	"cmp"
 	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -16,9 +22,40 @@ func ReadAvailableHeapBytes() (uint64, error) {
 }
 
 // SetHeapLimit makes the garbage collector keep the Go heap below
-// ReadAvailableHeapBytes, if it can. GOMEMLIMIT overrides it.
+// ReadAvailableHeapBytes, or up to 3/8 more while most of that is live.
+// GOMEMLIMIT overrides it with a fixed limit.
 func SetHeapLimit() {
-	if _, err := memlimit.Set(memlimit.WithRatio(1), memlimit.WithProvider(ReadAvailableHeapBytes)); err != nil {
+	limit, err := memlimit.Set(memlimit.WithRatio(1), memlimit.WithProvider(ReadAvailableHeapBytes))
+	if err != nil {
 		slog.Warn("cannot derive a heap limit from the available memory; set GOMEMLIMIT", "error", err)
+	} else if os.Getenv("GOMEMLIMIT") == "" && limit > 0 && derivedLimit.Swap(limit) == 0 {
+		adjustHeapLimit(limit)
 	}
+}
+
+// derivedLimit is the limit from SetHeapLimit, or 0.
+var derivedLimit atomic.Int64
+
+// readBaseHeapLimit returns the heap limit without the increase by adjustHeapLimit.
+func readBaseHeapLimit() int64 { return cmp.Or(derivedLimit.Load(), debug.SetMemoryLimit(-1)) }
+
+// adjustHeapLimit runs after every garbage collection, and raises the limit while the live heap is near baseLimit.
+// Otherwise collections would follow each other without a gap, and each allocation, also that of a
+// heartbeat, would wait behind all requests for the start or the end of one. See journal/overload.md.
+func adjustHeapLimit(baseLimit int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	if limit := computeHeapLimit(baseLimit, int64(samples[0].Value.Uint64())); limit != debug.SetMemoryLimit(-1) {
+		debug.SetMemoryLimit(limit)
+	}
+	// An object without a pointer could share its allocation with a live one.
+	runtime.AddCleanup(new(*byte), adjustHeapLimit, baseLimit)
+}
+
+// computeHeapLimit rises in few steps, because a change of the limit stops all goroutines.
+// Its highest result and the index filters together take 15/16 of the memory.
+func computeHeapLimit(baseLimit, liveBytes int64) int64 {
+	const maxStepCount = 3
+	step := max(baseLimit/8, 1)
+	return baseLimit + step*min(max(maxStepCount-(baseLimit-liveBytes)/step, 0), maxStepCount)
 }

@@ -21,7 +21,7 @@ const (
 	// maxUnchargedBytes is what a call may receive without a reservation, so that small appends never wait for large ones.
 	maxUnchargedBytes = 256 << 10
 	// requestBudgetBytes bounds the sum of the reservations.
-	requestBudgetBytes = 96 << 20
+	requestBudgetBytes = 48 << 20
 	// reservationTimeout ends a call that has stopped sending. It allows the largest message at 2 Mbit/s.
 	reservationTimeout = 2 * time.Minute
 )

@@ -17,6 +17,9 @@ const (
 	maxBodyBytes = 24 << 20
 	// maxTotalBodyBytes bounds the sum of the bodies of the requests in progress.
 	maxTotalBodyBytes = 192 << 20
+	// maxLargeBodiesBytes bounds the sum of the bodies above maxSmallBodyBytes, so that they cannot exclude small ones.
+	maxLargeBodiesBytes = 48 << 20
+	maxSmallBodyBytes   = 256 << 10
 	// initialBodyBytes bounds what is allocated before a client has sent anything.
 	initialBodyBytes = 64 << 10
 	// bodyTimeout allows maxBodyBytes at 2 Mbit/s.
@@ -38,7 +41,7 @@ func (h *handler) withBody(handle bodyHandlerFunc) handlerFunc {
 		controller := http.NewResponseController(writer)
 		_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
 		body, err := h.readBody(request)
-		defer h.bodyBudget.Release(int64(cap(body)))
+		defer h.releaseBody(body)
 		if err != nil {
 			return err
 		}
@@ -56,9 +59,9 @@ func (h *handler) withAdmission(handle bodyHandlerFunc) handlerFunc {
 		if refusal == nil {
 			return handleAdmitted(writer, request)
 		}
-		// An unread body would close the connection, and a new one costs more than an append.
+		// An unread body would close the connection, and a new one costs more than a small append.
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(discardTimeout))
-		if _, err := io.CopyN(io.Discard, request.Body, maxBodyBytes); errors.Is(err, io.EOF) {
+		if _, err := io.CopyN(io.Discard, request.Body, maxSmallBodyBytes); errors.Is(err, io.EOF) {
 			request.Body = http.NoBody
 		}
 		return refusal
@@ -73,18 +76,14 @@ func checkContentType(contentType string) error {
 	return nil
 }
 
-// readBody acquires the capacity of its result from bodyBudget, also if it
-// fails. The capacity doubles as bytes arrive, so an idle client holds little.
+// readBody returns a result that the caller must pass to releaseBody, also if it fails.
 func (h *handler) readBody(request *http.Request) ([]byte, error) {
 	var body []byte
 	for max(request.ContentLength, int64(len(body))) <= maxBodyBytes {
 		if len(body) == cap(body) {
-			capacity := min(max(2*len(body), initialBodyBytes), maxBodyBytes+1)
-			if request.ContentLength > 0 {
-				capacity = min(capacity, int(request.ContentLength)+1)
-			}
-			if !h.bodyBudget.TryAcquire(int64(capacity - len(body))) {
-				return body, api.Errorf(api.CodeOverloaded, "request bodies in progress use the limit of %d bytes", maxTotalBodyBytes)
+			capacity := selectBodyCapacity(len(body), int(request.ContentLength))
+			if err := h.reserveCapacity(len(body), capacity); err != nil {
+				return body, err
 			}
 			body = slices.Grow(body, capacity-len(body))[:len(body):capacity]
 		}
@@ -96,4 +95,39 @@ func (h *handler) readBody(request *http.Request) ([]byte, error) {
 		}
 	}
 	return body, api.Errorf(api.CodeTooLarge, "the body has more than %d bytes; an append is limited to %d bytes of data and metadata", maxBodyBytes, api.MaxAppendBytes)
+}
+
+// selectBodyCapacity doubles the capacity as bytes arrive, so an idle client holds little. A large body gets its
+// whole contentLength at once: many that grew in steps would exhaust the budget together, and none would complete.
+func selectBodyCapacity(receivedBytes, contentLength int) int {
+	capacity := min(max(2*receivedBytes, initialBodyBytes), maxBodyBytes+1)
+	if contentLength > 0 && capacity > min(contentLength, maxSmallBodyBytes) {
+		return contentLength + 1
+	}
+	return capacity
+}
+
+// reserveCapacity acquires the growth of a body from both budgets, or from neither.
+func (h *handler) reserveCapacity(oldCapacity, newCapacity int) error {
+	largeBytes := countLargeBytes(newCapacity) - countLargeBytes(oldCapacity)
+	if !h.largeBodyBudget.TryAcquire(largeBytes) {
+		return api.Errorf(api.CodeOverloaded, "large request bodies in progress use the limit of %d bytes", maxLargeBodiesBytes)
+	}
+	if !h.bodyBudget.TryAcquire(int64(newCapacity - oldCapacity)) {
+		h.largeBodyBudget.Release(largeBytes)
+		return api.Errorf(api.CodeOverloaded, "request bodies in progress use the limit of %d bytes", maxTotalBodyBytes)
+	}
+	return nil
+}
+
+func (h *handler) releaseBody(body []byte) {
+	h.bodyBudget.Release(int64(cap(body)))
+	h.largeBodyBudget.Release(countLargeBytes(cap(body)))
+}
+
+func countLargeBytes(capacity int) int64 {
+	if capacity <= maxSmallBodyBytes {
+		return 0
+	}
+	return int64(capacity)
 }

@@ -53,14 +53,17 @@ type handler struct {
 	backend   service.Backend
 	admission service.Admission
 	mux       *http.ServeMux
-	// bodyBudget bounds the memory of the request bodies in progress.
-	bodyBudget *semaphore.Weighted
+	// bodyBudget bounds the memory of the request bodies in progress, and largeBodyBudget that of the large ones.
+	bodyBudget, largeBodyBudget *semaphore.Weighted
 }
 
 // NewHandler returns the handler of a node's HTTP port. It must not be mounted
 // on an http.ServeMux, which would redirect stream names that contain "//" or "..".
 func NewHandler(config Config) http.Handler {
-	h := &handler{backend: config.Backend, admission: config.Admission, mux: http.NewServeMux(), bodyBudget: semaphore.NewWeighted(maxTotalBodyBytes)}
+	h := &handler{
+		backend: config.Backend, admission: config.Admission, mux: http.NewServeMux(),
+		bodyBudget: semaphore.NewWeighted(maxTotalBodyBytes), largeBodyBudget: semaphore.NewWeighted(maxLargeBodiesBytes),
+	}
 	routes := map[string]http.Handler{
 		"/":                     http.HandlerFunc(serveNotFound),
 		"/v1/":                  http.HandlerFunc(serveNotFound),

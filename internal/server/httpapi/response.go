@@ -2,11 +2,14 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
 	"strconv"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kolvana/realmlog/api"
 )
@@ -16,7 +19,12 @@ const (
 	writeTimeout = 5 * time.Minute
 	// discardTimeout bounds the time spent on discarding the body of a refused request.
 	discardTimeout = 2 * time.Second
+	// discardBytesPerSecond bounds the CPU time that large refused bodies take from consensus and from admitted requests.
+	discardBytesPerSecond = 256 << 20
 )
+
+// discardLimiter is shared by all requests of the process.
+var discardLimiter = rate.NewLimiter(discardBytesPerSecond, maxBodyBytes)
 
 var httpStatuses = map[api.Code]int{
 	api.CodeInvalidArgument:      http.StatusBadRequest,
@@ -54,7 +62,18 @@ func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
 	writeErrorWithStatus(writer, cmp.Or(httpStatuses[apiError.Code], http.StatusInternalServerError), apiError)
 	controller := http.NewResponseController(writer)
 	if hasUnreadBody && cmp.Or(controller.EnableFullDuplex(), controller.Flush(), controller.SetReadDeadline(time.Now().Add(discardTimeout))) == nil {
-		_, _ = io.Copy(io.Discard, request.Body)
+		discardBody(request.Body, discardLimiter)
+	}
+}
+
+// discardBody reads body until its end or for discardTimeout. The limiter applies after maxSmallBodyBytes.
+func discardBody(body io.Reader, limiter *rate.Limiter) {
+	ctx, cancel := context.WithTimeout(context.Background(), discardTimeout)
+	defer cancel()
+	for {
+		if _, err := io.CopyN(io.Discard, body, maxSmallBodyBytes); err != nil || limiter.WaitN(ctx, maxSmallBodyBytes) != nil {
+			return
+		}
 	}
 }
 
