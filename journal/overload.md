@@ -19,10 +19,28 @@ Five nodes, `--node-cores 1 --streams 2000000`; capacity 111,000–133,000/s. Ea
 
 Wrong guess: that a lower limit in the node would suffice. A node without spare CPU reads one flow control window per scheduler
 round, so its own queue is short and the backlog is in the client. A larger window would expose it, but every waiting large request
-holds one window. The client could drop its backlog itself, but cannot tell overload from a slow link. Neither was built.
+holds one window.
 
-The last row **misses** the 80% that the long queue used to keep. Its difference from the row above is not explained.
-Four clients kept 84% at a p50 of 150 ms, and three 2-core nodes 75% with a lagging generator (one run each).
+The last row missed the 80% that the long queue used to keep. Three 2-core nodes kept 75% with a lagging generator (one run).
+
+### The client refuses its backlog
+
+Wrong guess: that refusals used up the leader's core. They took 8% of its profile, and it was 72% busy, against 80% in a closed loop.
+The probable limit is the window: it holds about 3,000 appends, of which the node accepted only about 1,024 from a backlogged client.
+
+A client alone cannot tell overload from a slow link, but a refusal tells it. For a second after one, it now queues only 2,048
+appends. Twice the capacity (106,000–166,000/s, from a closed loop just before), beside a fault run:
+
+| | Share of the capacity, % | Accepted p50, ms | Most refusals |
+| --- | --- | --- | --- |
+| One client, before | 60, 68, 71 | 84–96 | By the node, after 77–83 ms |
+| One client, after | 80, 99, 102, 104, 111 | 41–59 | Over 94% by the client, after 0.1 ms |
+| Four clients, before | 90 | 187 | By the node, after 164 ms |
+| Four clients, after | 86, 94, 98, 103 | 92–154 | 33–79% by the client, the others after 45–129 ms |
+
+The 80% is relative to the highest capacity of all runs. A first version that also limited the queue to 4 MiB kept 70% (the
+generator lagged by 313 ms) and 93%. Letting the node accept 2,048 instead of 1,024 kept 89–107%, and 3,072 kept 73–96%: no gain.
+A closed loop of 16,384 callers with retries had 116,000–136,000/s before and 123,000–131,000/s after.
 
 ## Large events
 
@@ -59,5 +77,33 @@ A waiting stream still holds its window of 1 MiB, so well over 1,000 clients tha
 With 1 MiB events the leader took its saturated disk for a stalled one, and transferred its role after 2 s in both runs. Writing
 32 MiB now resets that timer.
 
-**Open:** all loads together caused no OOM kill in five runs; the three with a recorded peak had 1,102, 1,109 and 1,193 MiB. But the
-term rose in three of the four runs after that change, and the fourth completed only 24 calls in 5 s. The cause was not investigated.
+## Elections under all loads together
+
+All loads together caused no OOM kill, but the term rose in three of four runs, and the fourth completed only 24 calls in 5 s.
+The leader logged its successor 0.8 s late. Execution traces showed three causes of late heartbeats:
+
+1. **HTTP bodies.** Their handlers took 55% of the leader's CPU time, and 300 to 800 goroutines were runnable. All 256 bodies
+   doubled their buffers until the budget was exhausted, so most were refused after much copying, and were then read to their ends.
+2. **The consensus mutex.** Read barriers, status calls and admission checks queued at it, and the timer waited for up to 635 ms.
+3. **Garbage collection.** The budgets add up to more than the heap limit: up to 500 MiB in gRPC's receive buffers, 400 MiB of
+   pages, 140 MiB of Raft log, and the requests with their copies. With a live heap of 1.4 GiB, collections followed each other
+   without a gap, and single allocations waited 100 to 300 ms in `gcStart` and `gcMarkDone`.
+
+Each row adds to the previous one. Runs last 5 s.
+
+| | Runs with an election | Calls completed | Peak MiB |
+| --- | --- | --- | --- |
+| Before | 4 of 6 | 24, 73 | 1,102–1,193 |
+| Only one request at a time waits for the consensus mutex | 1 of 4 | 10–1,887 | 1,537–1,726 |
+| A large body reserves its whole length, and discarding is limited to 256 MiB/s | 1 of 4 | 16–140 | 1,351–1,546 |
+| The heap limit follows the live heap up to 1,408 MiB; 48 instead of 96 MiB for large requests per interface | 0 of 16 | 3,386–17,512 | 1,510–1,644 |
+
+The two changes of the last row were not measured apart. Its price is 400 MiB more at the peak.
+
+**Open:**
+
+- The election of the third row was a transfer: a leader without spare CPU took itself for stalled. That rule is unchanged.
+- The live heap still reaches 1,270 MiB at times. A fixed `GOMEMLIMIT` does not rise. Index filters at their full 512 MiB would not fit beside this peak.
+- Two runs of 20 s failed. In the one that was examined, the term was unchanged, but a Go client used up its retry timeout and
+  returned `outcome_unknown`, which the benchmark does not accept.
+- Small appends share their admission with large ones: the 16,384 writers alone complete 1.2 million calls.
