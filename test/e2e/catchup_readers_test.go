@@ -178,6 +178,7 @@ func TestIndexedReadsAreCompleteDuringACatchUpWithNodeKills(t *testing.T) {
 	local.Restart(local.WaitForLeader("hq").Name)
 	local.WaitForPosition("hq", "site-01", 2*quarter)
 	local.requireSuccess("hq", "backup", backupPath)
+	local.WaitForReady(local.ListNodeNames("hq")...)
 	local.requireSuccess("hq", "verify")
 	local.Restart(local.ListFollowers("hq")[0].Name)
 
