@@ -50,7 +50,6 @@ One file per design decision: the problem, the options with their numbers, and w
 | [benchmark-method](benchmark-method.md) | How is load generated and verified? |
 | [builds-benchmark](builds-benchmark.md) | How is the orchestrator measured? |
 | [peer-benchmark](peer-benchmark.md) | What are the best configurations of NATS and etcd? |
-| [final-measurements](final-measurements.md) | Which runs are behind the single-machine figures? |
 | [simulation](simulation.md) | What is simulated, and which bugs did it find? |
 | [fault-suite](fault-suite.md) | Which promises are checked on real processes? |
 | [review](review.md) | What did a review of builds, defaults and structure find? |

@@ -28,7 +28,7 @@ Each row adds one change. End-to-end figures are loaded, one run each in one ser
 | Chain hashes are computed at first use, under load by the encoder | 0.27 µs leaves the apply goroutine; CPU is unchanged. 389,000–493,000 to 443,000–483,000/s, within the noise | | |
 | Entries are pipelined from 64 KiB instead of 128 | Idle, 5,120 in flight: 486,000 and 497,000 to 509,000 and 507,000/s, at equal CPU | | |
 
-A third idle pair for that row, 273,000 and 479,000/s, met a contended host. Entries of 64 KiB had cost 10% more CPU time before. By the time of this row the [commit path](append-latency.md) had become cheaper.
+A third idle pair for that row, 273,000 and 479,000/s, met a contended host. Entries of 64 KiB had cost 10% more CPU time before. By the time of this row the [commit path](wake-ups.md) had become cheaper.
 
 ## Tried and rejected
 

@@ -34,8 +34,8 @@ the whole history would have been merged again. Now, while a new history only re
 watermark finds the shared prefix by binary search over the chain hashes and puts it in the command. The incarnations
 only save bandwidth.
 
-Not solved: a consumer that saved a position or version of that origin is not told that it now refers to another
-history. Only waiting reads fail. Detecting it would need the incarnation in the cursor.
+Not solved here: a consumer that saved a position or version of that origin is not told that it now refers to another
+history. Only waiting reads fail. Detecting it would need the incarnation in the cursor. [Read generations](read-generations.md) continues from here.
 
 ## Restore is a snapshot
 

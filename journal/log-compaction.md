@@ -22,7 +22,7 @@ rename or directory sync.
 **A checkpoint is due** after 64 MiB, 20,000 entries or a minute. 64 MiB is about 200,000 events to replay. The whole
 log after it stays in memory, because Raft reads entries under the mutex, where no disk may be waited for. The WAL is
 dropped at the checkpoint whatever the followers need; the leader keeps up to 2.5 thresholds more in memory for a
-reachable follower.
+reachable follower. The 64 MiB were later [scaled with the heap limit](thousand-nodes.md).
 
 **The state machine installs a snapshot before Raft sees it.** In the library's own order the node cannot vote or
 acknowledge until the install ends. If the leader dies meanwhile, the remaining holders may not have applied that far,

@@ -43,3 +43,4 @@ encoded completely, and its events are cleared, before the first write that can 
 - Eviction closes a connection that healthy calls may share. The Go client resumes them.
 - While new clients keep stalling, each 256 MiB of their pages delays the reads behind them by a second.
 - Requests that gRPC is still receiving, backups, and the logs and lists of builds are outside the budget.
+  Large appends later got [a budget of their own](overload.md#an-enforced-limit-of-2-gib).

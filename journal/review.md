@@ -62,6 +62,7 @@ orchestrator was not there: a want takes five or six commits, and at this rate f
 - Any realm that mirrors this one, and is mirrored by it, can request wants, backfills and taints here. No event is
   lost, but a stolen site can cause load until it is revoked.
 - A reader that pages by position across a `fork resolve`, without waiting or reopening a consumer, is not warned.
+  [Read generations](read-generations.md) later solved that.
 - `deadcode` reports only `fleet.NewProcess`, which the peer benchmarks use from their own module. A search for repeated
   lines found generated code, import lists and declarations of similar shape. Reading found three copies of realm pattern
   matching, now `api.MatchRealm`.
