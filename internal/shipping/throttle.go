@@ -19,9 +19,10 @@ const (
 	// never waits for those that are catching up.
 	liveBytesPerSecond = 256 << 10
 	liveBurstBytes     = 512 << 10
-	// turnBytes is what one transfer receives before the others have their turn.
+	// turnBytes is what one transfer receives before the others have their turn. Live appends wait
+	// for about one turn at any rate, so a lower rate shortens their tail only if turns are small.
 	// A turn is worth sentTurnBytes to a sender, which neither decodes nor writes.
-	turnBytes     = 256 << 10
+	turnBytes     = 32 << 10
 	sentTurnBytes = 4 * turnBytes
 	// activityTime is how long a transfer keeps its share of the rate after a turn.
 	activityTime = 300 * time.Millisecond
