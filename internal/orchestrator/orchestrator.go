@@ -125,6 +125,8 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) error {
 		return err
 	}
 	defer o.fold.withLock(planner.Close)
+	// The first poll follows a whole interval, so that a scheduler that is soon replaced advances the lease clock by that much.
+	pollTimer := time.After(planner.PollInterval())
 	for ; isLeader; isLeader, leadershipChanged = o.config.Leadership() {
 		stateChanged, err := o.runRound(ctx, planner)
 		if err = errors.Join(err, ctx.Err()); err != nil {
@@ -135,7 +137,8 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) error {
 		}
 		select {
 		case <-stateChanged:
-		case <-notify.AfterTick(planner.PollInterval()):
+		case <-pollTimer:
+			pollTimer = notify.AfterTick(planner.PollInterval())
 		case <-leadershipChanged:
 		case <-ctx.Done():
 		}
