@@ -35,12 +35,15 @@ func TestOverloadedNodeRefusesAppendsAndStoresOnlyAcknowledgedOnes(t *testing.T)
 	// The writers have 62 MiB in flight: more than a node admits, and less than the client queues.
 	for writer := range 1000 {
 		writers.Go(func() error {
-			for version := api.NoStream; !isStopped.Load(); {
+			// An append with an unknown outcome is retried until it is acknowledged. No other may be a duplicate.
+			for version, isUnknown := api.NoStream, false; ctx.Err() == nil && (isUnknown || !isStopped.Load()); {
 				events := []api.NewEvent{{ID: fmt.Sprint(version), Type: "T", Data: payload, Binary: true}}
 				switch results, err := store.Append(ctx, api.StreamAppend{Stream: fmt.Sprint("hq/", writer), ExpectedVersion: version, Events: events}); {
-				case err == nil && !results[0].Duplicate:
-					version++
+				case err == nil && (isUnknown || !results[0].Duplicate):
+					version, isUnknown = version+1, false
 					acknowledgedCount.Add(1)
+				case api.CodeOf(err) == api.CodeOutcomeUnknown:
+					isUnknown = true
 				case api.CodeOf(err) == api.CodeOverloaded && !client.IsQueueFull(err):
 					grpcRefusalCount.Add(1)
 					time.Sleep(100 * time.Millisecond)
@@ -52,16 +55,23 @@ func TestOverloadedNodeRefusesAppendsAndStoresOnlyAcknowledgedOnes(t *testing.T)
 		})
 	}
 	deadline := time.Now().Add(harness.Timeout)
+	var unknownBodies []string
 	for index, wasRefused := 0, false; (!wasRefused || grpcRefusalCount.Load() == 0) && ctx.Err() == nil; index++ {
 		require.True(t, time.Now().Before(deadline), "no refusal through both interfaces")
 		answer := node.call(t, http.MethodPost, "/v1/streams/hq/http", strings.NewReader(formatAppend(index, 1, "0")))
 		if wasRefused = wasRefused || answer.status == http.StatusTooManyRequests; answer.status == http.StatusOK {
 			acknowledgedCount.Add(1)
+		} else if answer.status == http.StatusGatewayTimeout {
+			unknownBodies = append(unknownBodies, formatAppend(index, 1, "0"))
 		}
 	}
 	isStopped.Store(true)
 	require.NoError(t, local.Node("hq-1").SetDisk(t.Context(), fleet.DiskSettings{}))
 	require.NoError(t, writers.Wait())
+	for _, body := range unknownBodies {
+		node.post(t, "/v1/streams/hq/http", body)
+		acknowledgedCount.Add(1)
+	}
 	require.EqualValues(t, acknowledgedCount.Load(), node.readHead(t)-head)
 	node.post(t, "/v1/streams/hq/afterwards", formatAppend(0, 1, "0"))
 }
