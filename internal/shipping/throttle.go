@@ -24,6 +24,10 @@ const (
 	// A turn is worth sentTurnBytes to a sender, which neither decodes nor writes.
 	turnBytes     = 32 << 10
 	sentTurnBytes = 4 * turnBytes
+	// The burst makes up for a timer that fires late. It is burstTime of the rate, within these bounds.
+	burstTime     = 5 * time.Millisecond
+	minBurstBytes = 2 * turnBytes
+	maxBurstBytes = 512 << 10
 	// activityTime is how long a transfer keeps its share of the rate after a turn.
 	activityTime = 300 * time.Millisecond
 	// rateCheckInterval bounds how long a waiting transfer ignores a change of the rate.
@@ -48,13 +52,15 @@ type throttle struct {
 
 func newThrottle() *throttle {
 	return &throttle{
-		// The burst makes up for a timer that fires late.
-		limiter: rate.NewLimiter(plan.MinCatchUpRate, 2*turnBytes), firstWaiter: semaphore.NewWeighted(1),
+		limiter: rate.NewLimiter(plan.MinCatchUpRate, minBurstBytes), firstWaiter: semaphore.NewWeighted(1),
 		cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
 
-func (t *throttle) setRate(bytesPerSecond float64) { t.limiter.SetLimit(rate.Limit(bytesPerSecond)) }
+func (t *throttle) setRate(bytesPerSecond float64) {
+	t.limiter.SetLimit(rate.Limit(bytesPerSecond))
+	t.limiter.SetBurst(int(min(max(bytesPerSecond*burstTime.Seconds(), minBurstBytes), maxBurstBytes)))
+}
 
 // countTransfers returns the count of transfers that are catching up.
 func (t *throttle) countTransfers(now time.Time) (count int) {
