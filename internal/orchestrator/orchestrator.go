@@ -125,8 +125,7 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) error {
 		return err
 	}
 	defer o.fold.withLock(planner.Close)
-	// The first poll follows a whole interval, so that a scheduler that is soon replaced advances the lease clock by that much.
-	pollTimer := time.After(planner.PollInterval())
+	var pollTimer <-chan time.Time
 	for ; isLeader; isLeader, leadershipChanged = o.config.Leadership() {
 		stateChanged, err := o.runRound(ctx, planner)
 		if err = errors.Join(err, ctx.Err()); err != nil {
@@ -134,6 +133,10 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) error {
 		}
 		if stateChanged == nil {
 			continue
+		}
+		if pollTimer == nil {
+			// The first poll follows a whole interval, so that a scheduler that is soon replaced advances the lease clock by that much.
+			pollTimer = time.After(planner.PollInterval())
 		}
 		select {
 		case <-stateChanged:
