@@ -1,6 +1,7 @@
 package interfaces
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -31,27 +32,32 @@ func TestOverloadedNodeRefusesAppendsAndStoresOnlyAcknowledgedOnes(t *testing.T)
 
 	var acknowledgedCount, grpcRefusalCount atomic.Int64
 	var isStopped atomic.Bool
-	writers, ctx := errgroup.WithContext(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Timeout)
+	defer cancel()
+	writers, ctx := errgroup.WithContext(ctx)
 	// The writers have 62 MiB in flight: more than a node admits, and less than the client queues.
 	for writer := range 1000 {
 		writers.Go(func() error {
 			// An append with an unknown outcome is retried until it is acknowledged. No other may be a duplicate.
-			for version, isUnknown := api.NoStream, false; ctx.Err() == nil && (isUnknown || !isStopped.Load()); {
-				events := []api.NewEvent{{ID: fmt.Sprint(version), Type: "T", Data: payload, Binary: true}}
+			// A refused one gets a new ID, so its retry has the wrong version if it was stored.
+			for version, refusalCount, isUnknown := api.NoStream, 0, false; ctx.Err() == nil && (isUnknown || !isStopped.Load()); {
+				events := []api.NewEvent{{ID: fmt.Sprint(version, "/", refusalCount), Type: "T", Data: payload, Binary: true}}
 				switch results, err := store.Append(ctx, api.StreamAppend{Stream: fmt.Sprint("hq/", writer), ExpectedVersion: version, Events: events}); {
 				case err == nil && (isUnknown || !results[0].Duplicate):
 					version, isUnknown = version+1, false
 					acknowledgedCount.Add(1)
-				case api.CodeOf(err) == api.CodeOutcomeUnknown:
+				case api.CodeOf(err) == api.CodeOutcomeUnknown && strings.Contains(err.Error(), "not applied within"):
 					isUnknown = true
 				case api.CodeOf(err) == api.CodeOverloaded && !client.IsQueueFull(err):
-					grpcRefusalCount.Add(1)
+					if grpcRefusalCount.Add(1); !isUnknown {
+						refusalCount++
+					}
 					time.Sleep(100 * time.Millisecond)
 				case api.CodeOf(err) != api.CodeUnavailable:
 					return fmt.Errorf("results %v, error %w", results, err)
 				}
 			}
-			return nil
+			return ctx.Err()
 		})
 	}
 	deadline := time.Now().Add(harness.Timeout)
