@@ -183,7 +183,8 @@ func (s *Scheduler) planRound() {
 	isPollDue := s.environment.Monotonic >= s.nextPoll
 	changesJobs := false
 	if isPollDue {
-		s.nextPoll = s.environment.Monotonic + s.PollInterval()
+		// The next tick is less than an interval away if this one was handled late.
+		s.nextPoll = s.environment.Monotonic + s.PollInterval()*7/8
 		if topology, err := s.environment.ReadTopology(); err == nil {
 			s.topology = topology
 		}
