@@ -110,6 +110,27 @@ Both precede the 30% decrease, which was tested only in the model. Indexes were 
 In the calmer series of the writeback table, a threshold of 1.8 times the p95 plus 1 ms gave 1.95 and 2.43 million/s at ratios of 3.21 and 2.16,
 so it was lowered.
 
+## Longer runs, and the size of a turn
+
+Every run above ended within seconds, before the feedback had settled. With `--events 4000000 --baseline 10s`, two of three runs sank
+to the minimum rate after 18 s and stayed there. At 0.28 million events/s the p99 at headquarters was still 8–12 ms, against
+10–15 ms at 1.9 million. So slowing down cost a factor of six and protected little.
+
+The likely cause, not traced: a transfer's turn was 256 KiB, or 8,700 events. The five nodes process it at once, for several milliseconds.
+Even the minimum rate has 32 turns per second, so far more than 2% of the commits meet one.
+
+| Design | Million events/s | p99 ratio at headquarters | At the worst site | vCPU wait, s |
+| --- | --- | --- | --- | --- |
+| Turns of 256 KiB, b5ffb00, on another machine | 0.56, 0.57, 1.51 | 3.17, 2.43, 2.84 | 2.93, 2.57, 2.98 | 171, 18, 59 |
+| Turns of 32 KiB (chosen) | 1.46, 1.70, 1.83 | 2.40, 2.17, 2.21 | 2.24, 2.36, 2.51 | 11, 4, 7 |
+| 256 KiB; the tail at the minimum rate becomes the reference | 1.57, 1.42, 2.28 | 2.40, 5.71, 2.27 | 1.83, 5.71, 2.36 | 332, 65, 2 |
+
+The last two rows alternated. The evidence is weak: small turns met only a calm host, and the last row's calm run was the fastest of all,
+with no sign that its rule applied. Small turns were chosen because they keep the latency target, which the other design gives up for the rest of
+a catch-up. It is `minimum-rate-tail.patch`. No run passed the gate. Live shipping alone, after the catch-up, gave ratios of 1.2–1.8 with small turns.
+
+A burst of two small turns would cap a node near 60 MiB/s, because short sleeps last 1 ms. The burst is now 5 ms of the rate.
+
 ## Not tried
 
 - Building each index run on one node and copying it. Every node still spends about as much CPU per event as before.

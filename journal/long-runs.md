@@ -15,6 +15,11 @@ Each package's own tests passed long before the system was right. This records w
 | The same: 20 plain runs, 10 with `-race` | 991fbe8 | 1 timeout of the largest append under `-race` |
 | The same, 20 runs each | 653f800, 006953e | All passed |
 | 12 of `make test` and 8 of `make audit` | After the registration fix | All passed |
+| Simulation, 15,000 new seeds | 12 commits up to 9fcc465 | None |
+| Fault suite, one hour on tmpfs, seed 108974025: 6,562 faults, 8.7 million events | a274685 | No violation |
+| Real power loss on five machines, with the WAL on io_uring | 9fcc465 | No violation |
+| `make audit`, new seeds: 2 runs each | 849c850, 7ee5ba6 | No violation |
+| Simulation, 27,090 new seeds between 9,000,000 and 9,480,000 | 1b65ba6 | None |
 
 [simulation.md](simulation.md) has the causes of the failing seeds. The two safety faults each appeared in one of
 100,000 seeds, and each was present during an earlier round that did not hit it. So one clean round is weak evidence
@@ -22,8 +27,8 @@ against a fault of that frequency. More rounds are the cheapest way to find the 
 
 **The worker.** It exited because another process had registered under its name. Its predecessor had been killed three
 seconds earlier, on a realm that was dropping large messages. Registrations were unconditional, so the predecessor's
-could commit last. They are now conditional on the stream's version. A directed test reproduces that order; the
-30-minute run was not repeated.
+could commit last. They are now conditional on the stream's version. A directed test reproduces that order, and the
+second one-hour run had no such exit.
 
 **Another worker race,** from one `-race` run: a stopping worker returned a run before it had announced its stop, and the
 scheduler assigned the run to it again. The announcement now comes first.
@@ -47,6 +52,15 @@ The second change is within the noise here. It stays because each node no longer
 **A starved host.** In one `-race` run on 32 cores, `prompt_refusal` saw refusals take up to 6 s. The link had been
 declared down after 5 s, and the history showed local appends taking up to 9 s in the same seconds: all packages were
 running at once. `make test` now runs the fault suite after the other packages, with the same limits.
+
+**Shared ticks delayed lease expiry.** Aligning the scheduler's poll to the process's ticks gave it a random phase. A scheduler that
+lived for 300 ms then often recorded no time at all, and a dead run outlived 60 s of failovers. The test runs in virtual time, but the
+phase came from the real start of the process: it failed in 20 of 40 processes, and `-count` within one could not show that. The first poll
+now follows a whole interval, and 40 of 40 pass.
+
+**The overload test had a hidden speed limit.** Under `-race` beside the one-hour run, 48 MiB of admitted appends took over 10 s, and the
+test rejected the documented `outcome_unknown`. It now retries only that timeout, and gives each refused append a new ID, so a stored
+refusal still fails it. A second reader found that the first replacement could hang and would have accepted a lost response.
 
 **A link that is up for 10 s each minute**, at 10 Mbit/s and 100 ms with 750 events/s, in real time: three cycles drained
 backlogs of 37,473, 37,917 and 37,901 events to 99, 93 and 76.

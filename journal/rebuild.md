@@ -6,7 +6,7 @@ A rebuild should reach 1 million events/s with the live p99 within twice its val
 with 100 million events, `realmlog bench restart` had 1.54–1.74 million/s, but the p99 went from 1.6 to 5.8 ms.
 
 Two deletions contributed: the benchmark's own of the node's directory, and the node's of merged index runs. The first is now
-a phase of its own, and `vfs` frees a removed file in small steps. The [result](#result) meets the target on a loaded machine.
+a phase of its own, and `vfs` frees a removed file in small steps. The [result](#result) meets the target.
 
 ## First variants
 
@@ -137,7 +137,15 @@ a rebuild. Each figure has 3,000–8,000 appends; semicolons separate runs.
 | ad14f54 | 2.07 | 2.58; 33.0; 3.15 | 1.22 | 1.54 |
 
 The load on the machine raises the baseline, which favors the ratio. In their quiet seconds the two runs went from 1.88 to 2.37 ms and
-from 2.19 to 2.70 ms. Neither ran on an idle machine. Merges and truncations that outlast the node's readiness are not measured.
+from 2.19 to 2.70 ms. Merges and truncations that outlast the node's readiness are not measured.
+
+Three runs of b5ffb00 on an idle machine have much less margin. With the wipe counted, they would still miss:
+
+| Seed | Million events/s | p99 before; during the wipe; during the rebuild, ms | Ratio | Ratio with the wipe |
+| --- | --- | --- | --- | --- |
+| 17277 | 1.53 | 1.58; 13.6; 2.91 | 1.84 | 2.13 |
+| 30114 | 1.55 | 1.61; 11.6; 2.93 | 1.82 | 2.08 |
+| 31731 | 1.64 | 1.43; 19.2; 2.67 | 1.87 | 2.39 |
 
 Under 100,000 live appends/s, a rebuild of 8 million events converged in 6.1 and 6.5 s. In the second run the p99 went from 11.5 to 21.9 ms;
 the first was stopped before its result.
