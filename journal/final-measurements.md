@@ -1,8 +1,8 @@
 # Final measurements on one machine
 
-These are all the runs behind the single-machine sections of [performance.md](../docs/performance.md), in the order in which
+These are the runs behind the single-machine sections of [performance.md](../docs/performance.md), in the order in which
 they ran. Each section had a new 32-vCPU AMD EPYC virtual machine. *CPU wait* is the time for which its vCPUs waited for the
-shared host. No run had a wrong answer or a crash.
+shared host. No run had a wrong answer or a crash. [rebuild.md](rebuild.md#result) and [overload.md](overload.md) have the later runs of their topics.
 
 ## Restart and builds, 93cf145
 
@@ -128,3 +128,124 @@ Of 960,000 offered appends, 355,268, 377,135 and 464,126 failed. `unsent_count` 
 | --- | --- | --- | --- | --- | --- | --- |
 | `sensor/cold-streams`, thousand/s (p99, ms) | 21.6 (5.8) | 21.9 (6.4) | 17.6 (8.7) | | | 18.8 (7.1) |
 | `4-sites/type`, thousand/s | 143 | 148 | 159 | 132 | 97.4 | 33.7 |
+
+## Peers, 8340308
+
+Three invocations with default settings and `--seed` 1 to 3 on a new 32-vCPU AMD EPYC virtual machine, so the order of systems
+was the same in each round. The catch-up and append rows had a CPU wait of 12, 86 and 17 s in 197, 216 and 224 s. The other rows
+had 3.5, 3.0 and 2.5 s in 183 s each. No trial failed, and realmlog had no spurious election in the failover trials.
+
+The summary has the median and range of each system's best configuration. Advantages are computed from three-digit values.
+
+| | realmlog | NATS | etcd | Advantage | By seed |
+| --- | --- | --- | --- | --- | --- |
+| Catch-up, thousand events/s | 1,150 (454-1,550) | 224 (196-239) | | 5.14 | 6.48, 2.32, 5.14 |
+| Until indexed | 1,150 (453-1,540) | | | | |
+| Thousand appends/s | 348 (337-362) | 58.4 (53.7-60.2) | 30.5 (29.7-32.0) | 5.96 | 7.08, 6.42, 5.52 |
+| CPU-s per million | 19.3 (18.4-19.4) | 75.5 (71.7-79.3) | 369 (347-369) | 3.91 | 3.90, 3.91, 3.63 |
+| p99 at 750/s, ms | 1.69 (1.63-1.86) | 2.59 (2.53-3.02) | 3.23 (2.93-3.26) | 1.53 | 1.55, 1.39, 1.79 |
+| p99 at 10,000/s | 3.39 (2.98-3.60) | 24.6 (21.8-24.8) | 9.79 (8.77-12.5) | 2.89 | 2.59, 4.21, 2.72 |
+| Replay, thousand events/s | 2,410 (2,390-2,490) | 331 (288-342) | 354 (338-388) | 6.81 | 6.42, 7.12, 6.76 |
+| Disk bytes | 37.6 (37.6-37.7) | 121 | 413 | 3.21 | 3.21, 3.21, 3.21 |
+| Kill, ms | 25 (20-31) | 4,350 (4,140-4,500) | 1,120 (953-1,390) | 44.8 | 44.86, 48.95, 46.02 |
+| Pause, ms | 941 (935-946) | 4,890 (4,190-4,960) | 1,090 (945-1,320) | 1.16 | 1.16, 1.28, 1.03 |
+
+realmlog's throughput counts only at a p99 of at most 20 ms, so the summary has the rate with 3,072 in flight. With 4,096 only
+seed 1 met the limit, and with 5,120 none did. The CPU row has no such limit and is that of 5,120; with 3,072 it is 21.1, an
+advantage of 3.58. The slow catch-up of seed 2 was in the run with the highest CPU wait; its cause was not traced.
+
+| Catch-up | Thousand events/s | Seconds | Live p99 at headquarters, ms |
+| --- | --- | --- | --- |
+| `realmlog` | 1,550, 454, 1,150 | 5.18, 17.7, 6.96 | 9.41, 13.5, 11.2 |
+| Until indexed | 1,540, 453, 1,150 | | |
+| `nats:cores=6` | 239, 196, 224 | 3.38, 4.12, 3.60 | 122, 120, 114 |
+| `nats:cores=4:sourced` | 23.3, 19.1, 20.7 | 7.12, 8.70, 8.02 | 7.36, 10.5, 9.02 |
+
+realmlog's p99 ratio at headquarters was 2.37, 2.48 and 2.21, above the gate's 2. It resumed after 0.606, 0.491 and 0.321 s.
+
+| Closed loop | In flight | Thousand appends/s | p99, ms | CPU-s per million |
+| --- | --- | --- | --- | --- |
+| `realmlog` | 1,024 | 219, 184, 214 | 8.90, 10.6, 9.54 | 25.2, 29.0, 24.8 |
+| | 3,072 | 348, 362, 337 | 18.2, 17.3, 18.8 | 21.1, 19.8, 21.3 |
+| | 4,096 | 426, 407, 394 | 20.0, 20.2, 22.4 | 19.3, 19.8, 20.2 |
+| | 5,120 | 478, 444, 441 | 22.9, 24.3, 24.7 | 18.4, 19.3, 19.4 |
+| `nats:cores=6:streams=10` | 1,024 | 27.0, 35.0, 32.0 | 168, 63.7, 62.2 | 353, 290, 299 |
+| | 3,072 | 43.9, 40.9, 48.4 | 264, 354, 239 | 229, 244, 218 |
+| | 4,096 | 49.8, 56.4, 61.0 | 295, 274, 208 | 211, 200, 187 |
+| | 5,120 | 60.2, 53.7, 58.4 | 272, 328, 319 | 189, 205, 194 |
+| `nats:cores=1` | 1,024 | 38.4, 37.0, 32.9 | 58.9, 58.9, 60.4 | 71.7, 75.5, 79.3 |
+| | 3,072 | 20.5, 30.2, 37.0 | 1,380, 827, 844 | 127, 88.7, 73.2 |
+| | 4,096 | 29.5, 28.8, 38.3 | 1,080, 823, 618 | 90.9, 93.1, 70.4 |
+| | 5,120 | 29.5, 16.3, 12.5 | 1,040, 1,190, 1,360 | 89.6, 154, 200 |
+| `etcd:cores=6` | 1,024 | 29.9, 29.4, 29.5 | 72.2, 61.4, 71.2 | 366, 385, 380 |
+| | 3,072 | 29.5, 29.5, 29.7 | 160, 146, 174 | 382, 384, 379 |
+| | 4,096 | 32.0, 30.5, 29.7 | 189, 208, 207 | 347, 369, 369 |
+| | 5,120 | 29.6, 30.1, 27.5 | 250, 231, 285 | 372, 363, 386 |
+
+| | realmlog | NATS | etcd |
+| --- | --- | --- | --- |
+| p50 at 750/s, ms | 1.03, 1.00, 1.11 | 1.76, 1.70, 2.13 | 1.86, 1.63, 1.89 |
+| p99 at 750/s | 1.63, 1.86, 1.69 | 2.53, 2.59, 3.02 | 3.26, 2.93, 3.23 |
+| p50 at 10,000/s | 1.98, 1.77, 2.01 | 10.9, 11.1, 13.0 | 3.62, 3.86, 3.79 |
+| p99 at 10,000/s | 3.39, 2.98, 3.60 | 21.8, 24.6, 24.8 | 8.77, 12.5, 9.79 |
+| Replay, thousand events/s | 2,490, 2,410, 2,390 | 331, 288, 342 | 388, 338, 354 |
+| Disk bytes | 37.6, 37.6, 37.7; with the WAL 56.4, 56.8, 57.2 | 121 in each run | 413 in each run |
+| Kill, ms | 26, 26, 24; 22, 20, 27; 31, 25, 21 | 4,350; 4,140; 4,500 | 1,170, 1,170, 953; 996, 1,080, 1,120; 1,150, 1,000, 1,390 |
+| Pause, ms | 942, 935, 940; 946, 941, 943; 942, 935, 935 | 4,890; 4,960; 4,190 | 1,320, 1,090, 1,060; 1,210, 1,280, 1,160; 945, 962, 968 |
+
+## Baseline and TLS, b0d5442
+
+The commits alternated on a new 32-vCPU AMD EPYC virtual machine, with seeds 1 to 3. The CPU wait was 51, 26 and 15 s for
+`baseline` (f738c84), in about 78 s each, and 26, 16 and 128 s for b0d5442, in about 100 s each. Appends ran for 4 s. The replay
+used `--events 2000000`, failovers `--rounds 1 --settle 1s`, and the catch-up
+`--sites 8 --events 1000000 --warmup 1s --baseline 4s --steady-state 1s`. The TLS appends directly followed the plain ones.
+The plain catch-up was the first step of a run and the TLS catch-up the last. Every command exited with status 0. The append and
+failover runs had no failed append, and no append, catch-up or failover run had a spurious election.
+
+| | `baseline` | b0d5442 | With `--tls` |
+| --- | --- | --- | --- |
+| p50 at 750/s, ms | 1.16, 1.22, 1.15 | 1.13, 1.14, 1.14 | |
+| p99 at 750/s | 1.98, 2.10, 1.90 | 1.89, 1.94, 1.81 | |
+| Its CPU-s per million | 2,643, 2,763, 2,590 | 1,750, 1,763, 1,770 | |
+| p50 at 10,000/s, ms | 1.93, 2.11, 1.98 | 1.91, 2.02, 1.86 | |
+| p99 at 10,000/s | 8.19, 8.03, 6.24 | 3.17, 3.38, 3.26 | |
+| Its CPU-s per million | 376, 376, 383 | 282, 283, 278 | |
+| 3,072 in flight: thousand/s | 214, 212, 218 | 409, 398, 363 | 392, 396, 371 |
+| Its p99, ms | 36.6, 35.6, 30.1 | 14.2, 15.1, 18.1 | 13.8, 14.7, 16.1 |
+| Its CPU-s per million | 28.6, 29.3, 28.9 | 20.5, 21.5, 22.0 | 23.4, 23.8, 23.8 |
+| 5,120 in flight: thousand/s | 244, 246, 242 | 510, 474, 457 | |
+| Its p99, ms | 46.1, 39.2, 42.0 | 18.6, 21.1, 22.7 | |
+| Its CPU-s per million | 27.2, 27.0, 27.4 | 20.0, 21.1, 20.8 | |
+| Replay, million events/s | 2.03, 1.97, 1.96 | 2.56, 2.69, 2.66 | |
+| In merged order | 2.54, 2.31, 2.41 | 2.78, 2.85, 2.83 | |
+| Kill, ms | 22, 29, 22 | 27, 22, 20 | |
+| Pause, ms | 1,015, 1,019, 1,014 | 933, 933, 940 | |
+| Catch-up, thousand events/s | 481, 540, 571 | 1,830, 1,521, 1,858 | 1,293, 1,721, 1,399 |
+| Its seconds | 16.70, 14.86, 14.06 | 4.39, 5.28, 4.32 | 6.21, 4.67, 5.74 |
+| Until indexed | | 4.46, 5.36, 4.48 | 6.35, 4.84, 5.84 |
+| Headquarters p99 before, ms | 5.57, 5.92, 4.90 | 4.51, 4.03, 5.38 | 4.64, 4.26, 9.98 |
+| During | 14.66, 12.10, 10.88 | 10.56, 9.22, 10.62 | 11.07, 11.01, 47.87 |
+| Headquarters p99 ratio | 2.63, 2.04, 2.22 | 2.34, 2.29, 1.97 | 2.39, 2.59, 4.80 |
+| Worst site's p99 ratio | 1.85, 1.56, 1.92 | 2.65, 2.03, 1.53 | 1.90, 2.50, 6.23 |
+| Gate holds | no, no, no | no, no, yes | no, no, no |
+
+Every gate failure had a p99 ratio above 2. The third TLS catch-up, in the run with 128 s of CPU wait, also had a site p99 above 50 ms.
+
+| Median (range) | `baseline` | b0d5442 | Advantage | With `--tls` |
+| --- | --- | --- | --- | --- |
+| p99 at 750/s, ms | 1.98 (1.90-2.10) | 1.89 (1.81-1.94) | 1.05; the ranges overlap | |
+| p99 at 10,000/s | 8.03 (6.24-8.19) | 3.26 (3.17-3.38) | 2.46 | |
+| 3,072 in flight: thousand/s | 214 (212-218) | 398 (363-409) | 1.85 | 392 (371-396) |
+| Its p99, ms | 35.6 (30.1-36.6) | 15.1 (14.2-18.1) | 2.36 | 14.7 (13.8-16.1) |
+| Its CPU-s per million | 28.9 (28.6-29.3) | 21.5 (20.5-22.0) | 1.35 | 23.8 (23.4-23.8) |
+| 5,120 in flight: thousand/s | 244 (242-246) | 474 (457-510) | 1.95 | |
+| Its p99, ms | 42.0 (39.2-46.1) | 21.1 (18.6-22.7) | 1.99 | |
+| Its CPU-s per million | 27.2 (27.0-27.4) | 20.8 (20.0-21.1) | 1.31 | |
+| Replay, million events/s | 1.97 (1.96-2.03) | 2.66 (2.56-2.69) | 1.35 | |
+| In merged order | 2.41 (2.31-2.54) | 2.83 (2.78-2.85) | 1.17 | |
+| Kill, ms | 22 (22-29) | 22 (20-27) | 1.00 | |
+| Pause, ms | 1,015 (1,014-1,019) | 933 (933-940) | 1.09 | |
+| Catch-up, thousand events/s | 540 (481-571) | 1,830 (1,521-1,858) | 3.39 | 1,399 (1,293-1,721) |
+| Headquarters p99 before, ms | 5.57 (4.90-5.92) | 4.51 (4.03-5.38) | 1.24; the ranges overlap | 4.64 (4.26-9.98) |
+| During | 12.10 (10.88-14.66) | 10.56 (9.22-10.62) | 1.15 | 11.07 (11.01-47.87) |
+| Worst site's p99 ratio | 1.85 (1.56-1.92) | 2.03 (1.53-2.65) | 0.91, which is worse | 2.50 (1.90-6.23) |

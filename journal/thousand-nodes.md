@@ -83,3 +83,9 @@ had 800 threads waiting for it. It is the next limit after the CPU.
 1,000 nodes on the 18 cores passed 3 minutes at 26,700 events/s with `-batch-events 192`. Site nodes used 10.3 cores and 50 MiB
 each, headquarters 1.9 cores, and the test process 1.8 cores, 4 GiB and 10,800 files. The host had 15,000 threads. 6% of the
 appends had an unknown outcome, against 1% with 130 sites.
+
+## The 30 minutes
+
+Seed 2604219712 at b7ed399 passed at 30,614 events/s, on all 32 cores; a few builds and tests ran beside it. The 665 to
+821 running site nodes of each sample used 8 to 14 cores and 41 to 51 MiB each. 3% of the appends had an unknown outcome. The final replays took 2.5 minutes
+and the check 50 s. Memory peaked near 73 GiB with 10 GiB of unrelated tmpfs files, against a predicted 85.
