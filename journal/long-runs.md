@@ -20,6 +20,7 @@ Each package's own tests passed long before the system was right. This records w
 | Real power loss on five machines, with the WAL on io_uring | 9fcc465 | No violation |
 | `make audit`, new seeds: 2 runs each | 849c850, 7ee5ba6 | No violation |
 | Simulation, 27,090 new seeds between 9,000,000 and 9,480,000 | 1b65ba6 | None |
+| `make audit`, seed 1723443365 | b0d5442 | No violation |
 
 [simulation.md](simulation.md) has the causes of the failing seeds. The two safety faults each appeared in one of
 100,000 seeds, and each was present during an earlier round that did not hit it. So one clean round is weak evidence
