@@ -11,55 +11,59 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// slotTimeout is how long a full Listener waits for a connection to end before it refuses new ones.
+const slotTimeout = 250 * time.Millisecond
+
 // WrapListener returns a listener whose connections charge their reads to b.
 func (b *Budget) WrapListener(inner net.Listener, maxConnections int) *Listener {
-	l := &Listener{Listener: inner, budget: b, slots: make(chan struct{}, maxConnections), closed: make(chan struct{})}
-	l.signalClose = sync.OnceFunc(func() { close(l.closed) })
-	l.warnings.Interval = time.Minute
-	return l
+	return &Listener{Listener: inner, budget: b, slots: make(chan struct{}, maxConnections), warnings: rate.Sometimes{Interval: time.Minute}}
 }
 
-// Listener has a limit of open connections. Further ones wait in the kernel's backlog.
+// Listener has a limit of open connections. Further ones wait in the kernel's backlog while
+// others keep ending, as in a burst of HTTP requests. Otherwise they are closed unread.
 type Listener struct {
 	net.Listener
 	budget *Budget
 	// slots has an item for each open connection.
-	slots, closed chan struct{}
-	warnings      rate.Sometimes
-	signalClose   func()
+	slots    chan struct{}
+	warnings rate.Sometimes
 }
 
 // IsNearlyFull reports whether seven eighths of the limit are in use.
 func (l *Listener) IsNearlyFull() bool { return len(l.slots)*8 >= cap(l.slots)*7 }
 
-// Close implements net.Listener.
-func (l *Listener) Close() error {
-	l.signalClose()
-	return l.Listener.Close()
-}
-
 // Accept implements net.Listener.
 func (l *Listener) Accept() (net.Conn, error) {
-	if len(l.slots) == cap(l.slots) {
+	for timeout := slotTimeout; ; timeout = 0 {
+		accepted, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if l.acquireSlot(timeout) {
+			if tcp, isTCP := accepted.(syscall.Conn); isTCP {
+				limitUnsentBytes(tcp)
+			}
+			return &connection{Conn: accepted, budget: l.budget, releaseSlot: sync.OnceFunc(func() { <-l.slots })}, nil
+		}
+		_ = accepted.Close()
 		l.warnings.Do(func() {
-			slog.Warn("new client connections wait, because the port has reached its limit", "address", l.Addr().String(), "limit", cap(l.slots))
+			slog.Warn("refusing new client connections, because the port has reached its limit", "address", l.Addr().String(), "limit", cap(l.slots))
 		})
+	}
+}
+
+func (l *Listener) acquireSlot(timeout time.Duration) bool {
+	// A select with an expired timer would ignore a free slot half of the time.
+	var expired <-chan time.Time
+	if len(l.slots) == cap(l.slots) {
+		expired = time.After(timeout)
 	}
 	select {
 	case l.slots <- struct{}{}:
-	case <-l.closed:
-		return nil, net.ErrClosed
+		return true
+	case <-expired:
+		return false
 	}
-	releaseSlot := sync.OnceFunc(func() { <-l.slots })
-	accepted, err := l.Listener.Accept()
-	if err != nil {
-		releaseSlot()
-		return nil, err
-	}
-	if tcp, isTCP := accepted.(syscall.Conn); isTCP {
-		limitUnsentBytes(tcp)
-	}
-	return &connection{Conn: accepted, budget: l.budget, releaseSlot: releaseSlot}, nil
 }
 
 // limitUnsentBytes keeps the kernel from buffering several MiB for a stalled client.
