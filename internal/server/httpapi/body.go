@@ -5,6 +5,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,10 @@ const (
 	initialBodyBytes = 64 << 10
 	// bodyTimeout allows maxBodyBytes at 2 Mbit/s.
 	bodyTimeout = 2 * time.Minute
+	// stallTimeout bounds each read of a body, so that a client that has stopped sending releases its share of the budgets.
+	stallTimeout = 10 * time.Second
+	// maxReadBytes bounds each read, because one of a chunked body waits until the buffer is full or the chunk ends.
+	maxReadBytes = 64 << 10
 )
 
 // bodyHandlerFunc is a handlerFunc that also gets the request's body.
@@ -38,14 +43,11 @@ func (h *handler) withBody(handle bodyHandlerFunc) handlerFunc {
 		if err := checkContentType(request.Header.Get("Content-Type")); err != nil {
 			return err
 		}
-		controller := http.NewResponseController(writer)
-		_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
-		body, err := h.readBody(request)
+		body, err := h.readBody(deadlineReader{request.Body, http.NewResponseController(writer), stallTimeout}, request.ContentLength)
 		defer h.releaseBody(body)
 		if err != nil {
 			return err
 		}
-		_ = controller.SetReadDeadline(time.Time{})
 		request.Body = http.NoBody
 		return handle(writer, request, body)
 	}
@@ -77,19 +79,21 @@ func checkContentType(contentType string) error {
 }
 
 // readBody returns a result that the caller must pass to releaseBody, also if it fails.
-func (h *handler) readBody(request *http.Request) ([]byte, error) {
+func (h *handler) readBody(reader deadlineReader, contentLength int64) ([]byte, error) {
 	var body []byte
-	for max(request.ContentLength, int64(len(body))) <= maxBodyBytes {
+	for startedAt := time.Now(); max(contentLength, int64(len(body))) <= maxBodyBytes; {
 		if len(body) == cap(body) {
-			capacity := selectBodyCapacity(len(body), int(request.ContentLength))
+			capacity := selectBodyCapacity(len(body), int(contentLength))
 			if err := h.reserveCapacity(len(body), capacity); err != nil {
 				return body, err
 			}
 			body = slices.Grow(body, capacity-len(body))[:len(body):capacity]
 		}
-		byteCount, err := request.Body.Read(body[len(body):cap(body)])
+		byteCount, err := reader.Read(body[len(body):min(cap(body), len(body)+maxReadBytes)])
 		if body = body[:len(body)+byteCount]; errors.Is(err, io.EOF) {
 			return body, nil
+		} else if errors.Is(err, os.ErrDeadlineExceeded) || time.Since(startedAt) > bodyTimeout {
+			return body, api.Errorf(api.CodeUnavailable, "after %d bytes, the body stalled for %v or was not complete within %v", len(body), stallTimeout, bodyTimeout)
 		} else if err != nil {
 			return body, api.Errorf(api.CodeInvalidArgument, "reading the body failed after %d bytes: %v", len(body), err)
 		}
@@ -130,4 +134,18 @@ func countLargeBytes(capacity int) int64 {
 		return 0
 	}
 	return int64(capacity)
+}
+
+// deadlineReader gives each read of a request body its own timeout.
+type deadlineReader struct {
+	body       io.Reader
+	controller *http.ResponseController
+	timeout    time.Duration
+}
+
+func (r deadlineReader) Read(buffer []byte) (int, error) {
+	_ = r.controller.SetReadDeadline(time.Now().Add(r.timeout))
+	byteCount, err := r.body.Read(buffer)
+	_ = r.controller.SetReadDeadline(time.Time{})
+	return byteCount, err
 }

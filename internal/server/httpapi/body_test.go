@@ -1,17 +1,23 @@
 package httpapi
 
 import (
+	"bufio"
 	"bytes"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
+
+	"github.com/kolvana/realmlog/api"
 )
 
 func TestLargeBodiesAreRefusedEarlyOrCompleteAndDoNotExcludeSmallOnes(t *testing.T) {
@@ -53,4 +59,65 @@ func TestDiscardingIsLimitedOnlyForLargeBodies(t *testing.T) {
 		require.GreaterOrEqual(t, large.Len(), 4*maxSmallBodyBytes)
 		require.Zero(t, small.Len())
 	})
+}
+
+// channelListener accepts the connections that are sent to it.
+type channelListener chan net.Conn
+
+func (l channelListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-l; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l channelListener) Close() error {
+	close(l)
+	return nil
+}
+
+func (channelListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func TestSlowBodyIsRefusedOnlyAfterAStallOrItsTimeout(t *testing.T) {
+	for _, test := range []struct {
+		pauseCount, status int
+		pause, answerDelay time.Duration
+	}{
+		{5, http.StatusConflict, 9 * time.Second, 45 * time.Second},
+		{1, http.StatusServiceUnavailable, time.Minute, stallTimeout},
+		{20, http.StatusServiceUnavailable, 9 * time.Second, 126 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			limited, listener := NewHandler(Config{Backend: refusingBackend{}}).(*handler), make(channelListener, 1)
+			server := &http.Server{Handler: limited, ReadHeaderTimeout: time.Minute}
+			var tasks sync.WaitGroup
+			defer tasks.Wait()
+			defer server.Close()
+			tasks.Go(func() { _ = server.Serve(listener) })
+			connection, accepted := net.Pipe()
+			listener <- accepted
+			body, startedAt := `{"expected_version":0}`+strings.Repeat(" ", maxSmallBodyBytes), time.Now()
+			tasks.Go(func() {
+				_, _ = fmt.Fprintf(connection, "POST /v1/streams/a/stream_sealed HTTP/1.1\r\nHost: a\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body)+test.pauseCount, body)
+				for range test.pauseCount {
+					time.Sleep(test.pause)
+					_, _ = io.WriteString(connection, " ")
+				}
+			})
+			response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			require.Equal(t, test.status, response.StatusCode)
+			require.Equal(t, test.answerDelay, time.Since(startedAt))
+			synctest.Wait()
+			require.True(t, limited.largeBodyBudget.TryAcquire(maxLargeBodiesBytes))
+		})
+	}
+}
+
+func TestBodyWithTooManyJobsIsRefusedWhileItIsDecoded(t *testing.T) {
+	withBuilds := NewHandler(Config{Backend: refusingBackend{}, Builds: struct{ api.Builds }{}})
+	response := serveRequest(withBuilds, http.MethodPost, "/v1/jobs", `{"jobs":[`+strings.Repeat("{},", 20_000)+"{}]}")
+	require.Equal(t, http.StatusBadRequest, response.Code)
+	require.Contains(t, response.Body.String(), "more than 10000 jobs")
 }

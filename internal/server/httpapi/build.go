@@ -2,10 +2,13 @@ package httpapi
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/eventjson"
@@ -61,7 +64,7 @@ func serveCommand[Request, Response any](h *handler, write func(context.Context,
 		}
 		var command Request
 		if len(body) > 0 {
-			if err := json.Unmarshal(eventjson.TrimByteOrderMark(body), &command, json.RejectUnknownMembers(true)); err != nil {
+			if err := json.Unmarshal(eventjson.TrimByteOrderMark(body), &command, json.RejectUnknownMembers(true), limitDecodedJobs()); err != nil {
 				return api.Errorf(api.CodeInvalidArgument, "invalid body: %.500s", strings.TrimPrefix(err.Error(), "json: "))
 			}
 		}
@@ -75,6 +78,19 @@ func serveCommand[Request, Response any](h *handler, write func(context.Context,
 		response, err := write(request.Context(), command)
 		return writeResult(writer, response, err)
 	})
+}
+
+// limitDecodedJobs returns an option for one body. An empty job takes 3 bytes in JSON and over 200 decoded.
+func limitDecodedJobs() json.Options {
+	const maxJobCount = 10_000
+	jobCount := 0
+	return json.WithUnmarshalers(json.UnmarshalFromFunc(func(*jsontext.Decoder, *api.Job) error {
+		if jobCount++; jobCount > maxJobCount {
+			return fmt.Errorf("the body has more than %d jobs", maxJobCount)
+		}
+		// This selects the default decoding.
+		return errors.ErrUnsupported
+	}))
 }
 
 func selectCancelID(request *api.CancelRequest) *string { return &request.ID }

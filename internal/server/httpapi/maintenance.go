@@ -2,9 +2,7 @@ package httpapi
 
 import (
 	"context"
-	"io"
 	"net/http"
-	"time"
 
 	"github.com/kolvana/realmlog/api"
 )
@@ -71,20 +69,7 @@ func serveRestore(maintenance api.Maintenance) handlerFunc {
 		if contentType := request.Header.Get("Content-Type"); contentType != backupContentType {
 			return api.Errorf(api.CodeInvalidArgument, "Content-Type %.100q must be %s", contentType, backupContentType)
 		}
-		incarnation, err := maintenance.Restore(request.Context(), options, deadlineReader{request.Body, http.NewResponseController(writer)})
+		incarnation, err := maintenance.Restore(request.Context(), options, deadlineReader{request.Body, http.NewResponseController(writer), bodyTimeout})
 		return writeResult(writer, incarnation, err)
 	}
-}
-
-// deadlineReader gives each read of a request body its own bodyTimeout.
-type deadlineReader struct {
-	body       io.Reader
-	controller *http.ResponseController
-}
-
-func (r deadlineReader) Read(buffer []byte) (int, error) {
-	_ = r.controller.SetReadDeadline(time.Now().Add(bodyTimeout))
-	byteCount, err := r.body.Read(buffer)
-	_ = r.controller.SetReadDeadline(time.Time{})
-	return byteCount, err
 }
