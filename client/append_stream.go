@@ -161,13 +161,13 @@ func (s *appendStream) takeQueue(head *appendCall, calls []*appendCall) []*appen
 }
 
 // sendRequests leaves errors to the receiver, which gets the stream's status.
-func (s *appendStream) sendRequests(stream pb.Store_AppendStreamClient) {
+func (s *appendStream) sendRequests(ctx context.Context, stream pb.Store_AppendStreamClient) {
 	var calls []*appendCall
 	var batch wire.Encoded
 	for {
 		select {
 		case <-s.queueReady:
-		case <-s.session.ctx.Done():
+		case <-ctx.Done():
 			return
 		}
 		if len(calls) > 1 {
@@ -207,15 +207,17 @@ func (s *appendStream) registerQueuedCalls(calls []*appendCall) []*appendCall {
 
 // receiveOutcomes opens the stream and returns the error that ends it.
 func (s *appendStream) receiveOutcomes() error {
-	stream, err := pb.NewStoreClient(s.session.node.connection).AppendStream(s.session.ctx)
+	ctx, cancel := context.WithCancel(s.session.ctx)
+	defer cancel()
+	stream, err := pb.NewStoreClient(s.session.node.connection).AppendStream(ctx)
 	if err != nil {
 		return err
 	}
 	// Nothing is sent before the node accepts the stream, so its rejection is a refusal of every call.
 	if header, _ := stream.Header(); header != nil {
-		go s.sendRequests(stream)
+		go s.sendRequests(ctx, stream)
 	}
-	for batch := new(pb.AppendOutcomeBatch); ; batch.ResetVT() {
+	for batch := new(pb.AppendOutcomeBatch); ; {
 		if err := stream.RecvMsg(batch); err != nil {
 			return err
 		}
@@ -259,18 +261,25 @@ func (s *appendStream) takeCalls(batch *pb.AppendOutcomeBatch) []appendAnswer {
 	return answers
 }
 
-// failCalls ends the session and the unanswered calls after the stream ended with err.
+// failCalls ends the unanswered calls after the stream ended with err. A node that ends a stream for
+// overload has answered every append that it started, and stays in use. Any other end cancels the session.
 func (s *appendStream) failCalls(err error) {
-	s.session.cancel()
+	refusal := s.session.classifyError(err, readCall)
+	sentError := refusal
+	if refusal.Code == api.CodeOverloaded {
+		s.session.resetAppendStream()
+	} else {
+		s.session.cancel()
+		sentError = s.session.describeFailure(api.CodeOutcomeUnknown, err)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.refusal = s.session.classifyError(err, readCall)
+	s.refusal = refusal
 	for _, call := range s.takeQueue(closedQueue, nil) {
 		call.outcomes <- appendOutcome{err: s.refusal}
 	}
-	unknownOutcome := s.session.describeFailure(api.CodeOutcomeUnknown, err)
 	for _, call := range s.sentCalls {
-		call.outcomes <- appendOutcome{err: unknownOutcome}
+		call.outcomes <- appendOutcome{err: sentError}
 	}
 	s.sentCalls = nil
 }

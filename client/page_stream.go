@@ -5,7 +5,10 @@ import (
 	"iter"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/internal/wire"
 )
@@ -25,7 +28,7 @@ type pageStream[Request, Page any, Message pageMessage] struct {
 }
 
 func (p pageStream[Request, Page, Message]) readPages(ctx context.Context, c *Client, request Request) iter.Seq2[Page, error] {
-	return wire.Prefetch(ctx, func(ctx context.Context) iter.Seq2[Page, error] {
+	return prefetchItems(ctx, func(ctx context.Context) iter.Seq2[Page, error] {
 		return func(yield func(Page, error) bool) {
 			if err := p.deliverWithRetries(ctx, c, request, func(page Page) bool { return yield(page, nil) }); err != nil {
 				var noPage Page
@@ -62,9 +65,13 @@ func (p pageStream[Request, Page, Message]) deliverPages(ctx context.Context, s 
 	defer cancel()
 	message := p.newMessage()
 	// Receiving, decoding and consuming pages are three pipeline stages.
-	for encoded, err := range wire.Prefetch(ctx, func(ctx context.Context) iter.Seq2[wire.Encoded, error] { return p.receivePages(ctx, s, request) }) {
+	for encoded, err := range prefetchItems(ctx, func(ctx context.Context) iter.Seq2[wire.Encoded, error] { return p.receivePages(ctx, s, request) }) {
 		if message.ResetVT(); err == nil {
 			err = message.UnmarshalVTUnsafe(encoded)
+		}
+		if status.Code(err) == codes.ResourceExhausted && wire.FromStatusError(err) == nil {
+			// gRPC itself has refused the size of the request.
+			return api.Errorf(api.CodeTooLarge, "%s", status.Convert(err).Message())
 		}
 		if err != nil {
 			return s.classifyError(err, readCall)

@@ -1,13 +1,13 @@
-package wire
+package client
 
 import (
 	"context"
 	"iter"
 )
 
-// Prefetch runs the sequence that open returns on another goroutine, one item
+// prefetchItems runs the sequence that open returns on another goroutine, one item
 // ahead of the consumer. That sequence must end when its context is canceled.
-func Prefetch[T any](ctx context.Context, open func(context.Context) iter.Seq2[T, error]) iter.Seq2[T, error] {
+func prefetchItems[T any](ctx context.Context, open func(context.Context) iter.Seq2[T, error]) iter.Seq2[T, error] {
 	type item struct {
 		value T
 		err   error

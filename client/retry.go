@@ -111,7 +111,7 @@ func (r *retrier) finish(ctx context.Context, err error) error {
 
 // invoke makes a unary call with retries.
 func (c *Client) invoke(ctx context.Context, kind callKind, method string, request, reply proto.Message) error {
-	encoded, err := encodeRequest(request)
+	encoded, err := encodeRequest(method, request)
 	if err != nil {
 		return err
 	}
@@ -135,13 +135,17 @@ func (c *Client) invoke(ctx context.Context, kind callKind, method string, reque
 }
 
 // encodeRequest refuses what gRPC would report like a transport failure.
-func encodeRequest(request proto.Message) (wire.Encoded, error) {
+func encodeRequest(method string, request proto.Message) (wire.Encoded, error) {
 	encoded, err := proto.Marshal(request)
 	if err != nil {
 		return nil, api.AsError(err, api.CodeInvalidArgument)
 	}
-	if len(encoded) > wire.MaxRequestBytes {
-		return nil, api.Errorf(api.CodeTooLarge, "the request has %d bytes; the limit is %d", len(encoded), wire.MaxRequestBytes)
+	maxBytes := wire.MaxSmallRequestBytes
+	if wire.IsLargeUnaryMethod(method) {
+		maxBytes = wire.MaxRequestBytes
+	}
+	if len(encoded) > maxBytes {
+		return nil, api.Errorf(api.CodeTooLarge, "the request has %d bytes; the limit is %d", len(encoded), maxBytes)
 	}
 	return encoded, nil
 }

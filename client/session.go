@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,15 +18,22 @@ type session struct {
 	node   *node
 	ctx    context.Context
 	cancel context.CancelFunc
-	// getAppendStream opens the session's append stream at its first call.
-	getAppendStream func() *appendStream
+	// appendStream returns the current append stream, which its first call opens.
+	appendStream atomic.Pointer[func() *appendStream]
 }
 
 func newSession(ctx context.Context, node *node) *session {
 	s := &session{node: node}
 	s.ctx, s.cancel = context.WithCancel(ctx)
-	s.getAppendStream = sync.OnceValue(func() *appendStream { return startAppendStream(s) })
+	s.resetAppendStream()
 	return s
+}
+
+func (s *session) getAppendStream() *appendStream { return (*s.appendStream.Load())() }
+
+// resetAppendStream makes the next append open a new stream.
+func (s *session) resetAppendStream() {
+	s.appendStream.Store(new(sync.OnceValue(func() *appendStream { return startAppendStream(s) })))
 }
 
 // isLive reports whether s, which may be nil, accepts calls.

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +24,8 @@ import (
 const (
 	httpHeaderTimeout = 30 * time.Second
 	httpIdleTimeout   = 5 * time.Minute
+	// httpMaxHeaderBytes replaces the default of 1 MiB, which every connection could allocate without credentials.
+	httpMaxHeaderBytes = 64 << 10
 )
 
 func (n *node) connectAPIs() {
@@ -41,7 +42,7 @@ func (n *node) newAdmission() service.Admission {
 }
 
 func (n *node) serveGRPC(ctx context.Context) error {
-	options := slices.Insert(access.NewServerOptions(n.authority, kurrentapi.ListDiscoveryMethods()...), 0, kurrentapi.NewServerOption())
+	options := access.NewServerOptions(n.authority, kurrentapi.ListDiscoveryMethods()...)
 	server := grpcapi.NewServer(grpcapi.Config{Backend: n.backend, Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance}, options...)
 	kurrentapi.Register(server, n.backend, n.config.Realm)
 	context.AfterFunc(ctx, server.Stop)
@@ -67,6 +68,7 @@ func (n *node) serveHTTP(ctx context.Context) error {
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
+		MaxHeaderBytes:    httpMaxHeaderBytes,
 		ErrorLog:          log.New(httpErrorWriter{}, "", 0),
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })

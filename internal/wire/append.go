@@ -10,20 +10,11 @@ import (
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 )
 
-// MaxNestedMessages bounds the requests, streams and events of one append
-// message. An empty one takes 2 bytes encoded and over 100 decoded, so
-// MaxRequestBytes alone does not bound memory well.
-const MaxNestedMessages = 50_000
-
-// nestingPath has the field numbers of AppendBatch.requests, AppendRequest.appends and StreamAppend.events.
-var nestingPath = []protowire.Number{1, 1, 4}
-
 // queueDelayField is the field number of AppendBatch.queue_delay_ms.
 const queueDelayField = 2
 
 // DecodeAppendBatch decodes data into batch, reusing its nested messages.
 func DecodeAppendBatch(data Encoded, batch *pb.AppendBatch) error {
-	batch.ResetVT()
 	return decodeBounded(data, nestingPath, batch)
 }
 
@@ -52,36 +43,6 @@ func InspectAppendBatch(data Encoded) (requestCount int, queueDelay time.Duratio
 		data = data[length:]
 	}
 	return requestCount, queueDelay
-}
-
-func decodeBounded(data Encoded, path []protowire.Number, message fastUnmarshaler) error {
-	if len(data) > 2*MaxNestedMessages {
-		if count := countNestedMessages(data, path); count > MaxNestedMessages {
-			return api.Errorf(api.CodeTooLarge, "the message has %d requests, streams and events; the limit is %d", count, MaxNestedMessages)
-		}
-	}
-	if err := message.UnmarshalVTUnsafe(data); err != nil {
-		return api.Errorf(api.CodeInvalidArgument, "malformed message: %v", err)
-	}
-	return nil
-}
-
-// countNestedMessages returns an upper bound of the messages along the field numbers of path.
-func countNestedMessages(data []byte, path []protowire.Number) int {
-	count := 0
-	for len(path) > 0 && len(data) > 0 {
-		number, wireType, length := protowire.ConsumeField(data)
-		if length < 0 {
-			return count + len(data)/2
-		}
-		if number == path[0] && wireType == protowire.BytesType {
-			_, _, tagLength := protowire.ConsumeTag(data)
-			nested, _ := protowire.ConsumeBytes(data[tagLength:])
-			count += 1 + countNestedMessages(nested, path[1:])
-		}
-		data = data[length:]
-	}
-	return count
 }
 
 // resizeMessages returns count non-nil messages, reusing those within the capacity of messages.

@@ -15,7 +15,14 @@ import (
 const (
 	MaxRequestBytes  = 16 << 20
 	MaxResponseBytes = 64 << 20
+	// MaxSmallRequestBytes applies to the requests that have no appends or jobs.
+	MaxSmallRequestBytes = 1 << 20
 )
+
+// IsLargeUnaryMethod reports whether the unary method fullName accepts MaxRequestBytes instead of MaxSmallRequestBytes.
+func IsLargeUnaryMethod(fullName string) bool {
+	return fullName == pb.Store_Append_FullMethodName || fullName == pb.Builds_ApplyJobs_FullMethodName
+}
 
 // Encoded is a message in protobuf wire format, which Codec passes through.
 type Encoded []byte
@@ -33,6 +40,7 @@ type fastMarshaler interface {
 }
 
 type fastUnmarshaler interface {
+	Reset()
 	UnmarshalVTUnsafe(data []byte) error
 }
 
@@ -63,6 +71,17 @@ func allocateBuffer(size int) mem.Buffer {
 	return mem.NewBuffer(BufferPool{}.Get(size), BufferPool{})
 }
 
+// decodeMessage replaces the content of message, as the standard codec does. The
+// generated code alone would merge, so that the reply of a repeated call had its events twice.
+func decodeMessage(data Encoded, message fastUnmarshaler) error {
+	if pooled, keepsMemory := message.(interface{ ResetVT() }); keepsMemory {
+		pooled.ResetVT()
+	} else {
+		message.Reset()
+	}
+	return message.UnmarshalVTUnsafe(data)
+}
+
 // Unmarshal implements encoding.CodecV2.
 func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
 	switch message := message.(type) {
@@ -75,9 +94,12 @@ func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
 		return nil
 	case *pb.AppendRequest:
 		return decodeBounded(joinBuffers(data), nestingPath[1:], message)
+	case *pb.ApplyJobsRequest:
+		if err := checkNestedCount(joinBuffers(data), jobsPath); err != nil {
+			return err
+		}
 	case fastUnmarshaler:
-		return message.UnmarshalVTUnsafe(joinBuffers(data))
-	default:
-		return encoding.GetCodecV2(proto.Name).Unmarshal(data, message)
+		return decodeMessage(joinBuffers(data), message)
 	}
+	return encoding.GetCodecV2(proto.Name).Unmarshal(data, message)
 }

@@ -54,7 +54,7 @@ var memoryLoads = []struct {
 	{"1MiB", func(r *limitedRealm) { r.addWriters(16, 16, dataSet{payloadBytes: api.MaxEventBytes}) }},
 	{"8MiB-http", (*limitedRealm).addLargeHTTPWriters},
 	{"8MiB-grpc", (*limitedRealm).addLargeUnaryWriters},
-	{"8MiB-client", (*limitedRealm).addLargeClientWriters},
+	{"8MiB-client", func(r *limitedRealm) { r.addClientWriters(largeWriterCount, newLargestAppend()) }},
 }
 
 // BenchmarkMemoryLimit reports the peak memory of nodes with 4 cores and 2 GiB under each
@@ -66,6 +66,9 @@ func BenchmarkMemoryLimit(b *testing.B) {
 	for _, load := range memoryLoads {
 		b.Run(load.name, func(b *testing.B) { measureMemory(b, load.prepare) })
 	}
+	b.Run("2000-clients", func(b *testing.B) {
+		measureMemory(b, func(r *limitedRealm) { r.addClientWriters(2000, newLargestAppend()[:1]) })
+	})
 	b.Run("together", func(b *testing.B) {
 		measureMemory(b, func(r *limitedRealm) {
 			for _, load := range memoryLoads {
@@ -218,9 +221,8 @@ func (r *limitedRealm) addLargeUnaryWriters() {
 	}
 }
 
-func (r *limitedRealm) addLargeClientWriters() {
-	events := newLargestAppend()
-	for range largeWriterCount {
+func (r *limitedRealm) addClientWriters(clientCount int, events []api.NewEvent) {
+	for range clientCount {
 		store := r.local.NewClient("hq")
 		r.addCallers(1, func(ctx context.Context, _ *rand.Rand) error {
 			return appendBatch(ctx, store, map[string][]api.NewEvent{"hq/" + uuid.NewString(): events})

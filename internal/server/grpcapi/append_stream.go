@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
@@ -66,6 +68,7 @@ func newAppendStream(stream pb.Store_AppendStreamServer, backend service.Backend
 }
 
 // run sends outcomes until the input has ended and every started append is answered.
+// So an api.Error that it returns refuses exactly the requests without an outcome.
 func (s *appendStream) run() error {
 	if err := s.stream.SendHeader(nil); err != nil {
 		return err
@@ -73,8 +76,10 @@ func (s *appendStream) run() error {
 	drained := make(chan error, 1)
 	go func() {
 		err := s.receiveBatches()
-		if drainError := s.resultBudget.Acquire(s.stream.Context(), maxUnansweredResults); errors.Is(err, io.EOF) {
-			err = drainError
+		if s.resultBudget.Acquire(s.stream.Context(), maxUnansweredResults) != nil {
+			err = status.Error(codes.Unavailable, "the call was canceled or its credentials have changed")
+		} else if errors.Is(err, io.EOF) {
+			err = nil
 		}
 		drained <- err
 	}()

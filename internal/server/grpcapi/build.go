@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"context"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kolvana/realmlog/api"
@@ -21,8 +22,16 @@ type buildsServer struct {
 	builds api.Builds
 }
 
-func (s buildsServer) ApplyJobs(ctx context.Context, request *pb.ApplyJobsRequest) (*pb.JobList, error) {
-	return callConverted(ctx, s.builds.ApplyJobs, request, &pb.JobList{})
+func (s buildsServer) serveApplyJobs(_ any, stream grpc.ServerStream) error {
+	request := new(pb.ApplyJobsRequest)
+	if err := stream.RecvMsg(request); err != nil {
+		return err
+	}
+	reply, err := callConverted(stream.Context(), s.builds.ApplyJobs, request, &pb.JobList{})
+	if err != nil {
+		return err
+	}
+	return stream.SendMsg(reply)
 }
 
 func (s buildsServer) DeleteJob(ctx context.Context, request *pb.JobRequest) (*pb.JobInfo, error) {

@@ -3,14 +3,12 @@ package grpcapi
 import (
 	"context"
 	"iter"
-	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
 
 	"github.com/kolvana/realmlog/api"
-	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/readbudget"
 	"github.com/kolvana/realmlog/internal/wire"
@@ -19,47 +17,6 @@ import (
 func startReadCall(ctx context.Context) (_ context.Context, endCall func()) {
 	client, _ := peer.FromContext(ctx)
 	return readbudget.StartCall(ctx, client.LocalAddr)
-}
-
-func describeStoreService(store storeServer) *grpc.ServiceDesc {
-	backend := store.backend
-	description := replaceHandlers(pb.Store_ServiceDesc, map[string]grpc.MethodHandler{
-		"ReadStream":  newReadHandler(wire.FromReadStreamRequest, backend.ReadStream, encodeStreamPage),
-		"ReadEvents":  newReadHandler(wire.FromReadEventsRequest, backend.ReadEvents, encodeEventPage),
-		"ListStreams": newReadHandler(fromListStreamsRequest, backend.ListStreams, wire.EncodeStreamList),
-	})
-	// On the wire, a unary call is a stream of one message. As a stream, Append is subject to the request budget.
-	description.Methods = slices.DeleteFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == "Append" })
-	description.Streams = append(slices.Clip(description.Streams), grpc.StreamDesc{StreamName: "Append", ClientStreams: true, Handler: store.serveAppend})
-	return description
-}
-
-func describeBuildsService(builds api.Builds) *grpc.ServiceDesc {
-	convert := func(message *pb.PartitionRequest) api.PartitionRequest {
-		return wire.FromMessage[api.PartitionRequest](message)
-	}
-	readEncoded := func(ctx context.Context, request api.PartitionRequest) (event.Chunks, error) {
-		output, err := readbudget.ChargeOutputReads(builds)(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		return wire.EncodeOutput(output)
-	}
-	return replaceHandlers(pb.Builds_ServiceDesc, map[string]grpc.MethodHandler{
-		"GetOutput": newReadHandler(convert, readEncoded, func(chunks event.Chunks) event.Chunks { return chunks }),
-	})
-}
-
-// replaceHandlers returns description with the handlers of its unary reads replaced. A generated
-// handler can return only a message, whose encoded copy gRPC would keep outside the read budget.
-func replaceHandlers(description grpc.ServiceDesc, reads map[string]grpc.MethodHandler) *grpc.ServiceDesc {
-	description.Methods = slices.Clone(description.Methods)
-	for index, method := range description.Methods {
-		if handler, isRead := reads[method.MethodName]; isRead {
-			description.Methods[index].Handler = handler
-		}
-	}
-	return &description
 }
 
 func newReadHandler[Message, Request, Page any](

@@ -36,9 +36,9 @@ const maxHeaderBytes = 64 << 10
 func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 	server := grpc.NewServer(append([]grpc.ServerOption{
 		grpc.ForceServerCodecV2(wire.Codec{}),
-		grpc.MaxRecvMsgSize(wire.MaxRequestBytes),
+		grpc.MaxRecvMsgSize(wire.MaxSmallRequestBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.ChainStreamInterceptor(newRequestBudget(), chargeStreamingRead),
+		grpc.ChainStreamInterceptor(newRequestBudget().interceptStream, chargeStreamingRead),
 		grpc.StaticStreamWindowSize(receiveWindowBytes),
 		grpc.StaticConnWindowSize(receiveWindowBytes),
 		grpc.WriteBufferSize(128 << 10),
@@ -52,7 +52,8 @@ func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
 		pb.RegisterMaintenanceServer(server, maintenanceServer{maintenance: config.Maintenance})
 	}
 	if config.Builds != nil {
-		server.RegisterService(describeBuildsService(config.Builds), buildsServer{builds: config.Builds})
+		builds := buildsServer{builds: config.Builds}
+		server.RegisterService(describeBuildsService(builds), builds)
 	}
 	return server
 }

@@ -53,15 +53,23 @@ func (b *countingBackend) ReadEvents(_ context.Context, request api.ReadEventsRe
 
 // connectStandardClient returns a client with gRPC's own codec, as in another language.
 func connectStandardClient(t *testing.T, backend service.Backend) pb.StoreClient {
+	return pb.NewStoreClient(dialServer(t, startServer(t, backend).DialContext))
+}
+
+func startServer(t *testing.T, backend service.Backend) *bufconn.Listener {
 	listener := bufconn.Listen(64 << 10)
-	server := grpcapi.NewServer(grpcapi.Config{Backend: backend, Admission: service.Admission{CheckNode: func() error { return nil }, CountRefusals: func(int) {}}})
+	server := grpcapi.NewServer(grpcapi.Config{Backend: backend, Builds: echoingBuilds{}, Admission: service.Admission{CheckNode: func() error { return nil }, CountRefusals: func(int) {}}})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
+	return listener
+}
+
+func dialServer(t *testing.T, dial func(context.Context) (net.Conn, error)) *grpc.ClientConn {
 	connection, err := grpc.NewClient("passthrough:///memory", grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx) }))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	return pb.NewStoreClient(connection)
+	return connection
 }
 
 func newRequest(stream string) *pb.AppendRequest {

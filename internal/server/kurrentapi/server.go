@@ -20,30 +20,11 @@ import (
 	"github.com/kolvana/realmlog/internal/wire"
 )
 
-// maxDiscardedBytes bounds what is read of an append that is already refused.
-const maxDiscardedBytes = 4 * api.MaxAppendBytes
-
-// Register adds the protocol's services for a node of realm to server, which needs NewServerOption.
+// Register adds the protocol's services for a node of realm to server.
 func Register(server grpc.ServiceRegistrar, backend service.Backend, realm string) {
 	streams.RegisterStreamsServer(server, streamsServer{backend: backend, names: namespace(realm), cachedBase: new(atomic.Uint64)})
 	gossip.RegisterGossipServer(server, gossipServer{backend: backend})
 	serverfeatures.RegisterServerFeaturesServer(server, featuresServer{})
-}
-
-// NewServerOption discards the rest of a refused append, because a client that
-// is still sending reports EOF instead of the refusal. It must precede authentication.
-func NewServerOption() grpc.ServerOption {
-	return grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		err := handle(server, stream)
-		if err != nil && info.FullMethod == streams.Streams_Append_FullMethodName {
-			const messageOverheadBytes = 64
-			var message wire.Encoded
-			for byteCount := 0; byteCount < maxDiscardedBytes && stream.RecvMsg(&message) == nil; {
-				byteCount += len(message) + messageOverheadBytes
-			}
-		}
-		return err
-	})
 }
 
 type streamsServer struct {

@@ -1,0 +1,61 @@
+package grpcapi
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/kolvana/realmlog/api"
+	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/readbudget"
+	"github.com/kolvana/realmlog/internal/wire"
+)
+
+func describeStoreService(store storeServer) *grpc.ServiceDesc {
+	backend := store.backend
+	description := replaceReadHandlers(pb.Store_ServiceDesc, map[string]grpc.MethodHandler{
+		"ReadStream":  newReadHandler(wire.FromReadStreamRequest, backend.ReadStream, encodeStreamPage),
+		"ReadEvents":  newReadHandler(wire.FromReadEventsRequest, backend.ReadEvents, encodeEventPage),
+		"ListStreams": newReadHandler(fromListStreamsRequest, backend.ListStreams, wire.EncodeStreamList),
+	})
+	return replaceLargeUnaryMethod(description, "Append", store.serveAppend)
+}
+
+func describeBuildsService(server buildsServer) *grpc.ServiceDesc {
+	convert := func(message *pb.PartitionRequest) api.PartitionRequest {
+		return wire.FromMessage[api.PartitionRequest](message)
+	}
+	readEncoded := func(ctx context.Context, request api.PartitionRequest) (event.Chunks, error) {
+		output, err := readbudget.ChargeOutputReads(server.builds)(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return wire.EncodeOutput(output)
+	}
+	description := replaceReadHandlers(pb.Builds_ServiceDesc, map[string]grpc.MethodHandler{
+		"GetOutput": newReadHandler(convert, readEncoded, func(chunks event.Chunks) event.Chunks { return chunks }),
+	})
+	return replaceLargeUnaryMethod(description, "ApplyJobs", server.serveApplyJobs)
+}
+
+// replaceReadHandlers returns description with the handlers of its unary reads replaced. A generated
+// handler can return only a message, whose encoded copy gRPC would keep outside the read budget.
+func replaceReadHandlers(description grpc.ServiceDesc, reads map[string]grpc.MethodHandler) grpc.ServiceDesc {
+	description.Methods = slices.Clone(description.Methods)
+	for index, method := range description.Methods {
+		if handler, isRead := reads[method.MethodName]; isRead {
+			description.Methods[index].Handler = handler
+		}
+	}
+	return description
+}
+
+// replaceLargeUnaryMethod serves a method of wire.IsLargeUnaryMethod as a stream of one message, which is the
+// same on the wire. gRPC would receive the message of a unary method before authentication and outside the request budget.
+func replaceLargeUnaryMethod(description grpc.ServiceDesc, name string, handler grpc.StreamHandler) *grpc.ServiceDesc {
+	description.Methods = slices.DeleteFunc(slices.Clone(description.Methods), func(method grpc.MethodDesc) bool { return method.MethodName == name })
+	description.Streams = append(slices.Clip(description.Streams), grpc.StreamDesc{StreamName: name, ClientStreams: true, Handler: handler})
+	return &description
+}
