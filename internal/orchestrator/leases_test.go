@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/scheduler"
@@ -113,4 +114,33 @@ func TestIdleRealmAppendsNothing(t *testing.T) {
 func TestLeaseShorterThanTwoHeartbeatsIsRefused(t *testing.T) {
 	err := New(Config{HeartbeatInterval: 5 * time.Second, LeaseTimeout: 6 * time.Second}).Run(t.Context())
 	require.ErrorContains(t, err, "lease_timeout 6s")
+}
+
+// A scheduler that is replaced after little more than one poll interval records no other time than this.
+func TestLeaseClockFirstAdvancesOnePollIntervalAfterTheTakeoverHasCommitted(t *testing.T) {
+	const pollInterval, commitDelay = 250 * time.Millisecond, 200 * time.Millisecond
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(newJob("a/{n}"))
+		site.setJobDuration(time.Hour)
+		destroy := site.startWorker("w", 1)
+		site.createWant("site/a/1")
+		destroy()
+		site.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+			if startsEpoch := len(appends[0].Events) > 0; startsEpoch {
+				time.Sleep(commitDelay)
+			}
+			return commit()
+		})
+		for _, tickPhase := range []time.Duration{0, pollInterval / 3, 2 * pollInterval / 3} {
+			site.stopNode()
+			require.NoError(t, notify.SleepUntilTick(t.Context(), pollInterval))
+			advanceTime(tickPhase)
+			request := api.ReadEventsRequest{Realm: "site", After: site.countEvents()}
+			site.startNode()
+			advanceTime(commitDelay + pollInterval)
+			events := call(t, site.store.ReadEvents, request).Events
+			require.Equal(t, 2, len(events), "expected EpochStarted and LeaseClockAdvanced at tick phase %s", tickPhase)
+			require.JSONEq(t, `{"elapsed": "250ms"}`, string(events[1].Data))
+		}
+	})
 }

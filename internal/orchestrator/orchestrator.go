@@ -135,7 +135,8 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) error {
 			continue
 		}
 		if pollTimer == nil {
-			// The first poll follows a whole interval, so that a scheduler that is soon replaced advances the lease clock by that much.
+			// The lease clock counts from the commit of the epoch, which precedes the first idle round. A whole
+			// interval from there, unlike a shared tick, lets a scheduler that is soon replaced advance it by that much.
 			pollTimer = time.After(planner.PollInterval())
 		}
 		select {

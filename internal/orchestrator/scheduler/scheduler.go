@@ -22,6 +22,9 @@ const (
 
 const (
 	maxPollInterval = 250 * time.Millisecond
+	// pollToleranceDivisor makes a poll due that fraction of the interval early. The driver's ticks
+	// have fixed times, so after one that was handled late the next is less than an interval away.
+	pollToleranceDivisor = 8
 	// maxRoundDecisions and maxRoundEvaluations bound the duration of a round.
 	maxRoundDecisions   = 512
 	maxRoundEvaluations = 1024
@@ -183,8 +186,7 @@ func (s *Scheduler) planRound() {
 	isPollDue := s.environment.Monotonic >= s.nextPoll
 	changesJobs := false
 	if isPollDue {
-		// The next tick is less than an interval away if this one was handled late.
-		s.nextPoll = s.environment.Monotonic + s.PollInterval()*7/8
+		s.nextPoll = s.environment.Monotonic + s.PollInterval() - s.PollInterval()/pollToleranceDivisor
 		if topology, err := s.environment.ReadTopology(); err == nil {
 			s.topology = topology
 		}
