@@ -69,6 +69,8 @@ type worker struct {
 	// stopping is done once jobs are to be killed, and reporting shutdownTimeout later.
 	stopping, reporting context.Context
 	stopAnnouncement    sync.Once
+	// isLost is true from a WorkerLost event of this process until it has registered again. Only handleWorkerEvent uses it.
+	isLost bool
 
 	executions sync.WaitGroup
 	// revokers has a context.CancelFunc for each run ID.
@@ -104,14 +106,6 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	}
 	return context.Cause(stopping)
-}
-
-// announceStop appends WorkerStopped once. It precedes the return of any run,
-// which the scheduler would otherwise assign to this worker again.
-func (w *worker) announceStop() {
-	w.stopAnnouncement.Do(func() {
-		_, _ = w.appendWorkerEvent(w.reporting, api.AnyVersion, model.TypeWorkerStopped, model.WorkerProcess{Nonce: w.nonce})
-	})
 }
 
 func (w *worker) startSupervisor() error {
@@ -166,47 +160,6 @@ func (w *worker) followStream(ctx context.Context, stream string, from api.Versi
 		}
 	}
 	return fmt.Errorf("stream %q is sealed; use another worker name", stream)
-}
-
-// registerProcess appends conditionally, so that the delayed registration of a killed process cannot replace its successor.
-func (w *worker) registerProcess(ctx context.Context) (api.AppendResult, error) {
-	registration := model.WorkerRegistered{WorkerProcess: model.WorkerProcess{Nonce: w.nonce}, Slots: w.Slots, Labels: w.Labels}
-	for expected := api.NoStream; ; {
-		result, err := w.appendWorkerEvent(ctx, expected, model.TypeWorkerRegistered, registration)
-		if err == nil {
-			slog.Info("worker registered", "realm", w.realm, "worker", w.Name, "slots", w.Slots)
-			return result, nil
-		}
-		current := api.AsError(err, api.CodeInternal).CurrentVersion
-		if current == nil {
-			return result, err
-		}
-		expected = *current
-	}
-}
-
-func (w *worker) appendWorkerEvent(ctx context.Context, expected api.Version, eventType string, data any) (api.AppendResult, error) {
-	batch := model.NewBatch(w.realm, model.GenerateNonce())
-	batch.Require(model.KindWorker.Stream(w.realm, w.Name), expected)
-	batch.AddWorkerEvent(w.Name, eventType, data)
-	results, err := w.appendBatch(ctx, batch)
-	if err != nil {
-		return api.AppendResult{}, err
-	}
-	return results[0], nil
-}
-
-func (w *worker) handleWorkerEvent(ctx context.Context, event api.Event) error {
-	process, err := model.Decode[model.WorkerProcess](event)
-	switch {
-	case err != nil:
-		return model.SkipMalformed(event, err)
-	case event.Type == model.TypeWorkerLost && process.Nonce == w.nonce:
-		_, err = w.registerProcess(ctx)
-	case event.Type == model.TypeWorkerRegistered && process.Nonce != w.nonce:
-		err = fmt.Errorf("another process has registered as worker %q in realm %q; give each worker its own name", w.Name, w.realm)
-	}
-	return err
 }
 
 func (w *worker) handleQueueEvent(_ context.Context, event api.Event) error {
