@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -227,4 +228,30 @@ func TestRequestIsAcceptedBeforeTheOwnersDeclarationIsMirrored(t *testing.T) {
 		isUp.Store(true)
 		site.awaitWant(want, api.WantSatisfied)
 	})
+}
+
+func TestWantThatFollowsATaintIsNotSatisfiedByTheTaintedInstance(t *testing.T) {
+	// The site refuses the first append with an event of the given type.
+	for tainted, refusedType := range map[string]string{"site/forecast/1": model.TypeTaintAdvanced, "hq/model": model.TypeTaintCreated} {
+		t.Run(tainted, func(t *testing.T) {
+			runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
+				hq.applyJobs(newJob("model"), newSiteJob("forecast/{n}", "@hq/model"))
+				stale := hq.build("site/forecast/1")
+				isLinkUp.Store(false)
+				advanceTime(time.Second)
+				call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: tainted})
+				id := hq.createWant(stale.Partition)
+				var hasRefused atomic.Bool
+				site.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+					if buildtest.HasEventType(appends, refusedType) && !hasRefused.Swap(true) {
+						return buildtest.RefuseAppends(appends, commit)
+					}
+					return commit()
+				})
+				isLinkUp.Store(true)
+				require.NotEqual(t, stale.RunID, hq.awaitWant(id, api.WantSatisfied).RunID)
+				require.True(t, hasRefused.Load())
+			})
+		})
+	}
 }

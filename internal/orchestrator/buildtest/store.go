@@ -3,6 +3,7 @@ package buildtest
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -50,6 +51,11 @@ func (s *Store) Intercept(interceptor Interceptor) { s.interceptor.Store(&interc
 // RefuseAppends is the Interceptor of a realm without a majority.
 func RefuseAppends([]api.StreamAppend, func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
 	return nil, api.Errorf(api.CodeUnavailable, "injected outage")
+}
+
+// HasEventType reports whether the first event for one of the streams of appends has eventType.
+func HasEventType(appends []api.StreamAppend, eventType string) bool {
+	return slices.ContainsFunc(appends, func(part api.StreamAppend) bool { return len(part.Events) > 0 && part.Events[0].Type == eventType })
 }
 
 func (s *Store) applyCommand(command []byte) (results []api.AppendResult, err error) {

@@ -18,6 +18,11 @@ func IsConflict(err error) bool {
 	return api.CodeOf(err) == api.CodeWrongExpectedVersion || api.CodeOf(err) == api.CodeStreamSealed
 }
 
+// IsRetryable reports whether a call failed because of the store's condition, so that the same call can succeed later.
+func IsRetryable(err error) bool {
+	return api.IsTransient(err) || api.CodeOf(err) == api.CodeOutcomeUnknown || api.CodeOf(err) == api.CodeDiskFull
+}
+
 // Batch builds one atomic append. Its event IDs derive from its own ID, so a
 // retry is a duplicate, and a racing writer with another ID gets a conflict.
 type Batch struct {

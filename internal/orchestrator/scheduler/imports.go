@@ -39,7 +39,7 @@ func (s *Scheduler) planImports() (changesJobs bool) {
 }
 
 func (s *Scheduler) importOrigin(key model.Key, origin string) (importsJobs bool, err error) {
-	// The outbox is read before the catalog, so a want never precedes the job that was published for it.
+	// The outbox is read first, so a want never overtakes a job or an invalidation that origin appended before it.
 	messages, err := s.readUnimported(model.KindOutbox.Stream(origin, s.state.Realm))
 	if err != nil {
 		return false, err
@@ -50,6 +50,10 @@ func (s *Scheduler) importOrigin(key model.Key, origin string) (importsJobs bool
 	invalidations, err := s.readUnimported(model.InvalidationStream(origin))
 	if err != nil {
 		return false, err
+	}
+	if len(invalidations.Events) > 0 {
+		// A want that follows a taint in origin must not be satisfied by what was built from the tainted instance.
+		messages.Events = slices.DeleteFunc(messages.Events, func(event api.Event) bool { return event.Position > invalidations.Events[0].Position })
 	}
 	return false, errors.Join(s.importEvents(key, messages, s.importMessage), s.importEvents(key, invalidations, s.importInvalidation))
 }

@@ -1,7 +1,6 @@
 package scheduler_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -34,7 +33,7 @@ func (s *simulation) holdDecision(n *node, eventType string) (held *scheduler.De
 	for ; held == nil; s.now += 20 * time.Millisecond {
 		require.Less(s.t, s.now, time.Minute)
 		for _, decision := range s.planRound(n) {
-			if slices.ContainsFunc(decision.Appends(), func(part api.StreamAppend) bool { return len(part.Events) > 0 && part.Events[0].Type == eventType }) {
+			if buildtest.HasEventType(decision.Appends(), eventType) {
 				held = decision
 			} else {
 				require.Empty(s.t, s.releaseDecision(n, decision))

@@ -123,6 +123,8 @@ type plan struct {
 	hasJobChange bool
 	// comparedCatalogs has, by origin, the last catalog event that needed no import.
 	comparedCatalogs map[string]model.StreamImported
+	// taintDeadlines has, for each taint whose current step has failed, the monotonic time at which maxTaintStall ends.
+	taintDeadlines map[model.Key]time.Duration
 }
 
 // retry counts the consecutive failures of a key until the monotonic time resetAt.
@@ -194,7 +196,6 @@ func (s *Scheduler) planRound() {
 		s.planSchedules()
 	}
 	s.planLeases()
-	// A rebuild that started during a cascade could read an input that is about to be tainted.
 	if s.planTaint() || changesJobs {
 		return
 	}
@@ -217,6 +218,7 @@ func (s *Scheduler) Complete(decision *Decision, results []api.AppendResult, err
 		s.awaitedPosition = max(s.awaitedPosition, result.Position)
 	}
 	delete(s.retries, decision.key)
+	delete(s.taintDeadlines, decision.key)
 	switch decision.key {
 	case epochKey:
 		s.epoch, s.hasEpoch = results[0].LastVersion, true
@@ -234,6 +236,7 @@ func (s *Scheduler) resetPlan(now time.Duration) {
 		timers:           keyedHeap[time.Time]{compare: time.Time.Compare},
 		leases:           leaseTracker{clockStart: now, needsScan: true},
 		comparedCatalogs: make(map[string]model.StreamImported),
+		taintDeadlines:   make(map[model.Key]time.Duration),
 	}
 	s.markAllDirty()
 }
@@ -306,6 +309,9 @@ func (s *Scheduler) recordFailure(key model.Key, err error) {
 		slog.Warn("scheduler step failed", "realm", s.state.Realm, "kind", key.Kind, "name", key.Name, "error", err)
 	}
 	s.retries[key] = next
+	if key.Kind == model.KindTaint && !model.IsRetryable(err) {
+		s.taintDeadlines[key] = cmp.Or(s.taintDeadlines[key], s.environment.Monotonic+maxTaintStall)
+	}
 }
 
 func (s *Scheduler) resetRetries() {

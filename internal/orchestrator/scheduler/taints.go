@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -11,16 +12,20 @@ const (
 	// maxTaintStepReads and maxTaintStepInstances bound one step of a cascade.
 	maxTaintStepReads     = 2000
 	maxTaintStepInstances = 500
+	// maxTaintStall bounds how long a taint whose step keeps failing on a working store suspends the realm's builds.
+	maxTaintStall = 30 * time.Second
 )
 
-// planTaint advances the oldest taint by one step, and reports whether it did.
-func (s *Scheduler) planTaint() bool {
+// planTaint advances the oldest taint by one step, and reports whether wants and runs must wait for it.
+// They wait for the retry of a step too: an instance that is about to be tainted must not satisfy a later want or be read by a rebuild.
+func (s *Scheduler) planTaint() (isCascading bool) {
 	for _, taint := range model.SortByCreation(s.state.Taints) {
 		key := model.Key{Kind: model.KindTaint, Name: taint.ID}
-		if _, succeeded := s.attemptStep(key, func() error {
+		_, succeeded := s.attemptStep(key, func() error {
 			step := taintStep{state: s.state, reader: s.environment.Reader, taint: taint, batch: s.addDecision(key)}
 			return step.buildBatch()
-		}); succeeded {
+		})
+		if deadline, isFailing := s.taintDeadlines[key]; succeeded || !isFailing || s.environment.Monotonic < deadline {
 			return true
 		}
 	}

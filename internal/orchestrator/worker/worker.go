@@ -200,8 +200,7 @@ func (w *worker) appendBatch(ctx context.Context, batch *model.Batch) ([]api.App
 func retryCall[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	for attempt := 1; ; attempt++ {
 		result, err := call()
-		code := api.CodeOf(err)
-		if !api.IsTransient(err) && code != api.CodeOutcomeUnknown && code != api.CodeDiskFull || notify.Sleep(ctx, storeRetryDelay) != nil {
+		if !model.IsRetryable(err) || notify.Sleep(ctx, storeRetryDelay) != nil {
 			return result, err
 		}
 		if attempt == 1 {
