@@ -120,7 +120,8 @@ func describeWant(q *query, realm, id string) (api.Want, string, error) {
 // addOwnerProgress copies the state of the want that the partition's realm has imported.
 func (q *query) addOwnerProgress(want *api.Want) error {
 	imported, _, err := describeWant(q, partition.Realm(want.Partition), model.ImportedID(want.Realm, want.ID))
-	if isAbsent(err) {
+	// After a restore, the owner can have an earlier want with the same ID.
+	if isAbsent(err) || err == nil && imported.Partition != want.Partition {
 		want.PendingDelivery = true
 		return nil
 	}

@@ -111,6 +111,28 @@ func (r Reader) ReadJobs(realm string, catalog CatalogPublished) ([]*Job, error)
 	return jobs, nil
 }
 
+// ReadWant returns the first event of a want, with its Outcome if it has ended. It returns nil if the want does not exist or is malformed.
+func (r Reader) ReadWant(realm, id string) (*Want, error) {
+	stream := KindWant.Stream(realm, id)
+	page, err := r.ReadPage(api.ReadStreamRequest{Stream: stream, Limit: 1})
+	if len(page.Events) == 0 {
+		return nil, err
+	}
+	want, err := DecodeWant(page.Events[0])
+	if err != nil {
+		return nil, checkFormat(page.Events[0])
+	}
+	if page.Sealed {
+		last, _, err := r.ReadEvent(stream, api.StreamEnd)
+		if err != nil {
+			return nil, err
+		}
+		outcome, _ := DecodeWantOutcome(last)
+		want.Outcome = &outcome
+	}
+	return want, nil
+}
+
 // PartitionHead is the current record of a partition.
 type PartitionHead struct {
 	PartitionRecord

@@ -22,7 +22,7 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event) error {
 	case err != nil:
 		return model.SkipMalformed(event, err)
 	case message.Want != nil:
-		return s.createOnce(batch, model.KindWant, localID, func() { s.importWant(batch, localID, convertRemoteWant(*message.Want, event.Time)) })
+		return s.importWant(batch, origin, message.ID, convertRemoteWant(*message.Want, event.Time))
 	case message.Taint != nil:
 		message.Taint.Instances = nil
 		return s.createOnce(batch, model.KindTaint, localID, func() { batch.CreateTaint(localID, *message.Taint) })
@@ -35,9 +35,7 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event) error {
 	case message.CancelBackfill:
 		s.importBackfillCancel(batch, localID)
 	case message.WantOutcome != nil:
-		if want := s.state.Wants[message.ID]; want != nil && partition.Realm(want.Partition) == origin && s.isOpen(batch, model.KindWant, want.ID, true) {
-			batch.EndWant(want.ID, *message.WantOutcome)
-		}
+		return s.importWantOutcome(batch, origin, message.ID, *message.WantOutcome)
 	}
 	return nil
 }
@@ -62,9 +60,37 @@ func (s *Scheduler) validateMessage(message model.Message) (err error) {
 	return errors.Join(err, api.ValidateText("id", message.ID, api.MaxBuildIDBytes))
 }
 
-// importWant fails the want at the limit of open wants. Leaving it in the outbox would
+// importWant creates the want that has id in origin. If it has ended here already, it is answered
+// again, because origin may have lost the first answer in a restore and then repeated the request.
+func (s *Scheduler) importWant(batch *model.Batch, origin, id string, created model.WantCreated) error {
+	localID := model.ImportedID(origin, id)
+	existing, err := s.environment.Reader.ReadWant(s.state.Realm, localID)
+	switch {
+	case err != nil:
+		return err
+	case existing == nil:
+		return s.createOnce(batch, model.KindWant, localID, func() { s.admitWant(batch, localID, created) })
+	case existing.Partition != created.Partition:
+		message := model.FormatMessage("realm %q has an earlier want %q for %s; use another id", s.state.Realm, id, existing.Partition)
+		batch.SendMessage(origin, model.Message{ID: id, WantOutcome: &model.WantOutcome{State: api.WantFailed, Message: message}})
+	case existing.Outcome != nil:
+		batch.SendMessage(origin, model.Message{ID: id, WantOutcome: existing.Outcome})
+	}
+	return nil
+}
+
+// importWantOutcome reads the want from the store, because it can have been created and answered since the State was folded.
+func (s *Scheduler) importWantOutcome(batch *model.Batch, origin, id string, outcome model.WantOutcome) error {
+	want, err := s.environment.Reader.ReadWant(s.state.Realm, id)
+	if want != nil && want.Outcome == nil && partition.Realm(want.Partition) == origin && !batch.Seals(model.KindWant.Stream(s.state.Realm, id)) {
+		batch.EndWant(id, outcome)
+	}
+	return err
+}
+
+// admitWant fails the want at the limit of open wants. Leaving it in the outbox would
 // also hold back the later cancels and outcomes, which are what ends open wants.
-func (s *Scheduler) importWant(batch *model.Batch, id string, created model.WantCreated) {
+func (s *Scheduler) admitWant(batch *model.Batch, id string, created model.WantCreated) {
 	batch.CreateWant(id, created)
 	if refusal := model.CheckOpenWants(s.state.Realm, len(s.state.Wants)+s.importedWantCount); refusal != nil {
 		batch.EndWant(id, model.WantOutcome{State: api.WantFailed, Message: api.AsError(refusal, api.CodeOverloaded).Message})

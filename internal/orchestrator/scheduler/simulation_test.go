@@ -136,10 +136,17 @@ func (s *simulation) readStream(request api.ReadStreamRequest) (api.StreamPage, 
 
 func (s *simulation) planRound(n *node) []*scheduler.Decision {
 	s.foldLog(n.state, func(api.Event) {})
-	return n.planner.Plan(scheduler.Environment{
+	return n.planner.Plan(s.newEnvironment())
+}
+
+func (s *simulation) newEnvironment() scheduler.Environment {
+	return scheduler.Environment{
 		RealmTime: s.store.Now(), Monotonic: s.now, Reader: s.readStream,
-		ReadTopology: func() (model.Topology, error) { return model.Topology{}, nil },
-	})
+		ReadTopology: func() (model.Topology, error) {
+			status, err := s.store.Status(s.t.Context())
+			return model.NewTopology(status), err
+		},
+	}
 }
 
 func (s *simulation) stepNode(n *node) {
