@@ -104,7 +104,7 @@ const (
 	BackfillPending   BackfillState = "pending"
 	BackfillRunning   BackfillState = "running"
 	BackfillSucceeded BackfillState = "succeeded"
-	// BackfillFailed has ended, and at least one of its wants was not satisfied.
+	// BackfillFailed has ended with a want that was not satisfied, or was not accepted by the partitions' realm.
 	BackfillFailed   BackfillState = "failed"
 	BackfillCanceled BackfillState = "canceled"
 	// BackfillPreview is the answer to a dry run.
@@ -141,6 +141,8 @@ type Backfill struct {
 	ActiveCount    int       `json:"active_count"`
 	CreatedAt      time.Time `json:"created_at,omitzero"`
 	EndedAt        time.Time `json:"ended_at,omitzero"`
+	// Message says why the partitions' realm did not accept the backfill.
+	Message string `json:"message,omitempty"`
 }
 
 // BackfillList is one page of backfills, newest first within a realm.

@@ -2425,8 +2425,10 @@ type Backfill struct {
 	ActiveCount     int64                  `protobuf:"varint,11,opt,name=active_count,json=activeCount,proto3" json:"active_count,omitempty"`
 	CreatedAt       *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	EndedAt         *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Why the partitions' realm did not accept the backfill.
+	Message       string `protobuf:"bytes,14,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Backfill) Reset() {
@@ -2548,6 +2550,13 @@ func (x *Backfill) GetEndedAt() *timestamppb.Timestamp {
 		return x.EndedAt
 	}
 	return nil
+}
+
+func (x *Backfill) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
 }
 
 type BackfillList struct {
@@ -2824,7 +2833,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\bpriority\x18\x03 \x01(\x03R\bpriority\x12\x1d\n" +
 	"\n" +
 	"max_active\x18\x04 \x01(\x03R\tmaxActive\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xe1\x03\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xfb\x03\n" +
 	"\bBackfill\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x1c\n" +
@@ -2841,7 +2850,8 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\factive_count\x18\v \x01(\x03R\vactiveCount\x129\n" +
 	"\n" +
 	"created_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x125\n" +
-	"\bended_at\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"W\n" +
+	"\bended_at\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12\x18\n" +
+	"\amessage\x18\x0e \x01(\tR\amessage\"W\n" +
 	"\fBackfillList\x123\n" +
 	"\tbackfills\x18\x01 \x03(\v2\x15.realmlog.v1.BackfillR\tbackfills\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next2\xf6\f\n" +

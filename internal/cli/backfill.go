@@ -14,6 +14,9 @@ var backfillResource = resource[api.Backfill]{
 	noun: "backfill",
 	get:  (*client.Client).GetBackfill,
 	describeState: func(backfill api.Backfill) (string, bool) {
+		if backfill.Message != "" {
+			return fmt.Sprintf("%s: %s", backfill.State, backfill.Message), false
+		}
 		return fmt.Sprintf("%s, with %d of %d satisfied and %d failed", backfill.State, backfill.SatisfiedCount, backfill.TotalCount, backfill.FailedCount),
 			backfill.State == api.BackfillSucceeded
 	},

@@ -5,25 +5,18 @@ import (
 	"context"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
-
-// maxBackfillActive bounds the memory that one backfill takes on every node.
-const maxBackfillActive = 50_000
 
 // CreateBackfill implements api.Builds.
 func (o *Orchestrator) CreateBackfill(ctx context.Context, request api.CreateBackfillRequest) (api.Backfill, error) {
 	created := model.BackfillCreated{Partition: request.Partition, Priority: request.Priority, MaxActive: request.MaxActive}
 	names, rangeErr := created.ParsePartitions()
 	id, err := resolveID(request.ID)
-	if request.MaxActive < 0 || request.MaxActive > maxBackfillActive {
-		err = api.Errorf(api.CodeInvalidArgument, "max_active %d must be between 1 and %d", request.MaxActive, maxBackfillActive)
-	}
 	q := o.newQuery(ctx)
-	if err = cmp.Or(err, rangeErr, jobspec.ValidatePriority(request.Priority)); err == nil {
-		err = q.checkBuildable(names.At(0), model.KindBackfill.Stream(o.config.Realm, id))
+	if err = cmp.Or(err, rangeErr, created.ValidateOptions()); err == nil {
+		err = q.admitRequest(model.KindBackfill, id, names.At(0))
 	}
 	if err != nil {
 		return api.Backfill{}, err
@@ -82,7 +75,7 @@ func (q *query) addBackfillProgress(backfill *api.Backfill, ownerStream string) 
 	last, isDelivered, err := q.readOwnerEnd(ownerStream)
 	// The first event has no counts, and decodes to zeros.
 	progress, _ := model.Decode[model.BackfillProgress](last)
-	backfill.SatisfiedCount, backfill.FailedCount = progress.SatisfiedCount, progress.FailedCount
+	backfill.SatisfiedCount, backfill.FailedCount, backfill.Message = progress.SatisfiedCount, progress.FailedCount, progress.Message
 	switch state, _ := model.BackfillEndTypes.FindState(last.Type); {
 	case !isDelivered:
 		backfill.State = api.BackfillPending

@@ -63,7 +63,7 @@ func (e *explanation) explainWant(want api.Want, depth int) (err error) {
 	switch {
 	case want.PendingDelivery:
 		blocker.Kind = api.BlockerDelivery
-		blocker.Message, err = e.addLastContact(fmt.Sprintf("realm %s has not answered the request", partition.Realm(want.Partition)), want.Partition)
+		blocker.Message, err = e.describeDelivery(want)
 	case want.State == api.WantFailed && want.Message == model.DescribeMissingJob(want.Partition):
 		blocker.Kind, blocker.Message = api.BlockerNoJob, want.Message
 	case want.State == api.WantFailed:
@@ -78,6 +78,23 @@ func (e *explanation) explainWant(want api.Want, depth int) (err error) {
 	}
 	e.blockers = append(e.blockers, blocker)
 	return err
+}
+
+// describeDelivery says why the owner of a want's partition may not have answered.
+func (q *query) describeDelivery(want api.Want) (string, error) {
+	owner := partition.Realm(want.Partition)
+	message := fmt.Sprintf("realm %s has not answered the request", owner)
+	if want.Realm == q.config.Realm {
+		switch isConfirmed, err := q.checkDelivery(owner); {
+		case api.IsTransient(err):
+			return "", err
+		case err != nil:
+			message = api.AsError(err, api.CodeInternal).Message
+		case !isConfirmed:
+			message += fmt.Sprintf(", and is not known to mirror realm %s", want.Realm)
+		}
+	}
+	return q.addLastContact(message, want.Partition)
 }
 
 // addLastContact says, in a message about another realm's partition, how old the information is.

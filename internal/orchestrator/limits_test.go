@@ -85,3 +85,39 @@ func TestStateDoesNotGrowWithDeletedJobsOrStoppedWorkers(t *testing.T) {
 		}))
 	})
 }
+
+func TestOpenBackfillsAndTaintsAreLimited(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(newJob("a/{n}"))
+		site.stopNode()
+		batch := model.NewBatch("site", "requests")
+		for index := range model.MaxOpenBackfills {
+			batch.CreateBackfill(fmt.Sprint(index), model.BackfillCreated{Partition: "site/a/1"})
+		}
+		for index := range model.MaxOpenTaints {
+			batch.CreateTaint(fmt.Sprint(index), model.TaintCreated{Partition: "site/a/1"})
+		}
+		_, err := site.store.Append(t.Context(), batch.Appends()...)
+		require.NoError(t, err)
+		requireRefusal(t, site.CreateBackfill, api.CreateBackfillRequest{Partition: "site/a/1"}, api.CodeOverloaded, "1000 open backfills")
+		requireRefusal(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/a/1"}, api.CodeOverloaded, "2000 open taints")
+	})
+}
+
+func TestBackfillsOfAnotherRealmFailAtTheOpenBackfillLimit(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq := startRealm(t, "hq")
+		site.applyJobs(newJob("a/{n}"))
+		batch := model.NewBatch("hq", "requests")
+		for index := range model.MaxOpenBackfills + 1 {
+			batch.CreateBackfill(fmt.Sprint(index), model.BackfillCreated{Partition: fmt.Sprint("site/a/", index)})
+		}
+		_, err := hq.store.Append(t.Context(), batch.Appends()...)
+		require.NoError(t, err)
+		linkRealms(hq, site)
+		excess := call(t, hq.GetBackfill, api.GetRequest{ID: fmt.Sprint(model.MaxOpenBackfills), Wait: true})
+		require.Equal(t, api.BackfillFailed, excess.State)
+		require.Contains(t, excess.Message, "1000 open backfills")
+		require.Equal(t, api.BackfillRunning, call(t, hq.GetBackfill, api.GetRequest{ID: fmt.Sprint(model.MaxOpenBackfills - 1)}).State)
+	})
+}

@@ -141,13 +141,6 @@ func resolveID(id string) (string, error) {
 	return id, api.ValidateText("id", id, api.MaxBuildIDBytes)
 }
 
-func validateReason(reason string) error {
-	if len(reason) > model.MaxMessageBytes {
-		return api.Errorf(api.CodeInvalidArgument, "reason has %d bytes; the limit is %d", len(reason), model.MaxMessageBytes)
-	}
-	return nil
-}
-
 // createItem appends the first event of a want, taint or backfill. The event
 // IDs derive from id, so the store recognizes a repeated request.
 func (q *query) createItem(kind model.Kind, id string, build func(*model.Batch)) error {
@@ -202,17 +195,5 @@ func (o *Orchestrator) resolveLocalReference(kind model.Kind, reference string) 
 // resolveCancel validates request and returns the ID that it names.
 func (o *Orchestrator) resolveCancel(kind model.Kind, request api.CancelRequest) (id string, err error) {
 	id, err = o.resolveLocalReference(kind, request.ID)
-	return id, cmp.Or(err, validateReason(request.Reason))
-}
-
-// checkDelivery refuses a request for a realm that would never read it.
-func (q *query) checkDelivery(owner string) error {
-	if owner == q.config.Realm {
-		return nil
-	}
-	topology, err := q.readTopology(q.ctx)
-	if err != nil {
-		return err
-	}
-	return topology.CheckDelivery(q.reader, q.config.Realm, owner)
+	return id, cmp.Or(err, model.ValidateReason(request.Reason))
 }

@@ -255,3 +255,24 @@ func TestWantThatFollowsATaintIsNotSatisfiedByTheTaintedInstance(t *testing.T) {
 		})
 	}
 }
+
+func TestPendingWantNamesTheOwnersMissingMirror(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		other := startRealm(t, "other")
+		other.mirrorRealm(startRealm(t, "relay"), true, nil)
+		site.mirrorRealm(other, false, nil)
+		request := api.GetRequest{ID: site.createWant("other/a/1")}
+		taint := api.CreateTaintRequest{ID: "t", Partition: "other/a/2"}
+		call(t, site.CreateTaint, taint)
+		require.Contains(t, call(t, site.ExplainWant, request).Blockers[0].Message, "is not known to mirror realm site")
+
+		other.applyJobs(newJob("a/{n}"))
+		advanceTime(time.Second)
+		require.Contains(t, call(t, site.ExplainWant, request).Blockers[0].Message, `realm "other" does not mirror realm "site"`)
+		require.True(t, call(t, site.CreateTaint, taint).PendingDelivery, "the retry of a stored request is not refused")
+
+		other.startWorker("w", 1)
+		other.mirrorRealm(site, false, nil)
+		site.awaitWant(request.ID, api.WantSatisfied)
+	})
+}

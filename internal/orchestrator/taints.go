@@ -15,8 +15,8 @@ func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintR
 	roots, rangeErr := created.ParseRoots()
 	id, err := resolveID(request.ID)
 	q, owner := o.newQuery(ctx), partition.Realm(request.Partition)
-	if err = cmp.Or(err, rangeErr, validateReason(request.Reason)); err == nil {
-		err = q.checkDelivery(owner)
+	if err = cmp.Or(err, rangeErr, model.ValidateReason(request.Reason)); err == nil {
+		err = q.admitRequest(model.KindTaint, id, roots.At(0))
 	}
 	if err != nil {
 		return api.Taint{}, err

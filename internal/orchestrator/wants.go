@@ -3,20 +3,11 @@ package orchestrator
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
-)
-
-// A script that applies a job in a trusted realm and then wants its partition
-// here races with the import. So a refusal is delayed by this many checks.
-const (
-	jobImportCheckCount    = 10
-	jobImportCheckInterval = 150 * time.Millisecond
 )
 
 const canceledByRequest = "canceled by request"
@@ -29,7 +20,7 @@ func (o *Orchestrator) CreateWant(ctx context.Context, request api.CreateWantReq
 	}
 	q := o.newQuery(ctx)
 	if err = cmp.Or(err, partition.Validate(request.Partition), jobspec.ValidatePriority(request.Priority)); err == nil {
-		err = q.checkBuildable(request.Partition, model.KindWant.Stream(o.config.Realm, id))
+		err = q.admitRequest(model.KindWant, id, request.Partition)
 	}
 	if err == nil {
 		err = q.createItem(model.KindWant, id, func(batch *model.Batch) {
@@ -40,54 +31,6 @@ func (o *Orchestrator) CreateWant(ctx context.Context, request api.CreateWantReq
 		return api.Want{}, err
 	}
 	return readBack(q, describeWant, id)
-}
-
-// checkBuildable refuses a want or backfill that cannot be served, unless
-// requestStream shows that the request was accepted before.
-func (q *query) checkBuildable(name, requestStream string) error {
-	refusal := q.checkNewRequest(name)
-	if refusal == nil || api.CodeOf(refusal) == api.CodeUnavailable {
-		return refusal
-	}
-	if isRepeated, err := q.reader.Exists(requestStream); err != nil || isRepeated {
-		return err
-	}
-	return refusal
-}
-
-// checkNewRequest leaves it to another realm to answer whether it has a job for the partition.
-func (q *query) checkNewRequest(name string) error {
-	var job *model.Job
-	var refusal error
-	// A match in a stale state is enough, because the scheduler decides again.
-	err := q.fold.withState(q.ctx, func(state *model.State) {
-		job, _ = state.ActiveJobs().FindJob(name)
-		refusal = model.CheckOpenWants(q.config.Realm, len(state.Wants))
-	})
-	switch owner := partition.Realm(name); {
-	case err != nil || refusal != nil:
-		return cmp.Or(err, refusal)
-	case owner != q.config.Realm:
-		return q.checkDelivery(owner)
-	case job == nil:
-		return q.confirmMissingJob(name)
-	}
-	return nil
-}
-
-// confirmMissingJob refuses a local partition that no job matches, unless it is built.
-func (q *query) confirmMissingJob(name string) error {
-	if head, err := q.reader.ReadPartition(name); err != nil || head.State == api.PartitionBuilt {
-		return err
-	}
-	for count := 0; ; count++ {
-		if _, err := q.findJobName(name); api.CodeOf(err) != api.CodeNotFound {
-			return err
-		}
-		if len(q.config.TrustedRealms) == 0 || count == jobImportCheckCount || notify.Sleep(q.ctx, jobImportCheckInterval) != nil {
-			return api.Errorf(api.CodeInvalidArgument, "%s", model.DescribeMissingJob(name))
-		}
-	}
 }
 
 func describeWant(q *query, realm, id string) (api.Want, string, error) {

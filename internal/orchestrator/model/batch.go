@@ -30,6 +30,8 @@ type Batch struct {
 	appends   []api.StreamAppend
 	indexes   map[string]int
 	byteCount int
+	// requestCounts has the counts of the wants, taints and backfills that the batch creates.
+	requestCounts map[Kind]int
 }
 
 // NewBatch returns an empty Batch for the streams of realm. No other batch that writes one of its streams may have id.
@@ -97,10 +99,17 @@ func (b *Batch) SendMessage(recipient string, message Message) {
 // addRequest starts the stream of a want, taint or backfill, and sends message if another realm owns the partitions.
 func (b *Batch) addRequest(kind Kind, eventType, partitions string, created any, message Message) {
 	b.Add(kind.Stream(b.realm, message.ID), api.NoStream, eventType, created)
+	if b.requestCounts == nil {
+		b.requestCounts = make(map[Kind]int)
+	}
+	b.requestCounts[kind]++
 	if owner := partition.Realm(partitions); owner != "" && owner != b.realm {
 		b.SendMessage(owner, message)
 	}
 }
+
+// CountRequests returns the count of wants, taints or backfills that the batch creates.
+func (b *Batch) CountRequests(kind Kind) int { return b.requestCounts[kind] }
 
 // CreateWant adds a new want.
 func (b *Batch) CreateWant(id string, created WantCreated) {

@@ -223,6 +223,8 @@ type BackfillProgress struct {
 	CreatedCount   int `json:"created_count"`
 	SatisfiedCount int `json:"satisfied_count"`
 	FailedCount    int `json:"failed_count"`
+	// Message says why a backfill of another realm failed without creating a want.
+	Message string `json:"message,omitempty"`
 }
 
 // CountActive returns the count of wants that have not ended.

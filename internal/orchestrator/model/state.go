@@ -204,23 +204,6 @@ func (s *State) notifyObserver(kind Kind, name string) {
 	}
 }
 
-// MaxOpenWants bounds the memory of a State. At this count, wants from clients
-// are refused, those from other realms fail, and schedules wait; backfills wait at
-// half of it. Wants that accepted work needs (inputs, rebuilds) are never refused.
-const MaxOpenWants = 200_000
-
-// CheckOpenWants returns api.CodeOverloaded if realm, with openWantCount open wants, accepts no further request.
-func CheckOpenWants(realm string, openWantCount int) error {
-	if openWantCount < MaxOpenWants {
-		return nil
-	}
-	return api.Errorf(api.CodeOverloaded, "realm %q has %d open wants, which is the limit; see `realmlog want list --state active`", realm, openWantCount)
-}
-
-// MaxInactiveWorkers bounds the lost and stopped workers in a State, apart from
-// those that are drained or have a live run.
-const MaxInactiveWorkers = 1_000
-
 // JobSet is the jobs that one realm runs, in order of precedence. It is immutable.
 type JobSet []*Job
 

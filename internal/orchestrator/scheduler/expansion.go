@@ -17,7 +17,7 @@ const (
 
 func (s *Scheduler) planSchedules() {
 	for _, job := range s.state.ActiveJobs() {
-		if key := (model.Key{Kind: model.KindSchedule, Name: job.Key}); job.Spec.Ticks != nil && len(s.state.Wants) < model.MaxOpenWants {
+		if key := (model.Key{Kind: model.KindSchedule, Name: job.Key}); job.Spec.Ticks != nil && s.countOpen(model.KindWant) < model.MaxOpenWants {
 			s.attemptStep(key, func() error { return s.fireTicks(key, job) })
 		}
 	}
@@ -77,7 +77,7 @@ func (s *Scheduler) advanceBackfill(key model.Key, backfill *model.Backfill, rec
 		s.addDecision(key).EndBackfill(backfill.ID, state, progress)
 		return nil
 	}
-	maxActive := min(cmp.Or(backfill.MaxActive, defaultBackfillMaxActive), progress.CountActive()+model.MaxOpenWants/2-len(s.state.Wants))
+	maxActive := min(cmp.Or(backfill.MaxActive, defaultBackfillMaxActive), progress.CountActive()+model.MaxOpenWants/2-s.countOpen(model.KindWant))
 	needsRefill := remainingCount > 0 && maxActive-progress.CountActive() >= max(1, maxActive/backfillRefillDivisor)
 	if !needsRefill && (!recordsProgress || progress == backfill.Recorded) {
 		return nil

@@ -27,7 +27,7 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event) error {
 		message.Taint.Instances = nil
 		return s.createOnce(batch, model.KindTaint, localID, func() { batch.CreateTaint(localID, *message.Taint) })
 	case message.Backfill != nil:
-		return s.createOnce(batch, model.KindBackfill, localID, func() { batch.CreateBackfill(localID, *message.Backfill) })
+		return s.createOnce(batch, model.KindBackfill, localID, func() { s.admitBackfill(batch, localID, *message.Backfill) })
 	case message.CancelWant != nil:
 		if s.isOpen(batch, model.KindWant, localID, s.state.Wants[localID] != nil) {
 			batch.EndWant(localID, model.WantOutcome{State: api.WantCanceled, Message: message.CancelWant.Message, Superseded: message.CancelWant.Superseded})
@@ -48,9 +48,11 @@ func (s *Scheduler) validateMessage(message model.Message) (err error) {
 	case message.Taint != nil:
 		partitions = message.Taint.Partition
 		_, err = message.Taint.ParseRoots()
+		err = errors.Join(err, model.ValidateReason(message.Taint.Reason))
 	case message.Backfill != nil:
 		partitions = message.Backfill.Partition
 		_, err = message.Backfill.ParsePartitions()
+		err = errors.Join(err, message.Backfill.ValidateOptions())
 	case message.WantOutcome != nil && !message.WantOutcome.State.IsTerminal():
 		err = fmt.Errorf("want state %.100q is not terminal", message.WantOutcome.State)
 	}
@@ -91,12 +93,26 @@ func (s *Scheduler) importWantOutcome(batch *model.Batch, origin, id string, out
 // admitWant fails the want at the limit of open wants. Leaving it in the outbox would
 // also hold back the later cancels and outcomes, which are what ends open wants.
 func (s *Scheduler) admitWant(batch *model.Batch, id string, created model.WantCreated) {
-	batch.CreateWant(id, created)
-	if refusal := model.CheckOpenWants(s.state.Realm, len(s.state.Wants)+s.importedWantCount); refusal != nil {
-		batch.EndWant(id, model.WantOutcome{State: api.WantFailed, Message: api.AsError(refusal, api.CodeOverloaded).Message})
-	} else {
-		s.importedWantCount++
+	refusal := s.describeOverload(model.KindWant)
+	if batch.CreateWant(id, created); refusal != "" {
+		batch.EndWant(id, model.WantOutcome{State: api.WantFailed, Message: refusal})
 	}
+}
+
+// admitBackfill is admitWant for a backfill.
+func (s *Scheduler) admitBackfill(batch *model.Batch, id string, created model.BackfillCreated) {
+	refusal := s.describeOverload(model.KindBackfill)
+	if batch.CreateBackfill(id, created); refusal != "" {
+		batch.EndBackfill(id, api.BackfillFailed, model.BackfillProgress{Message: refusal})
+	}
+}
+
+// describeOverload returns why the realm accepts no further request of kind, or "".
+func (s *Scheduler) describeOverload(kind model.Kind) string {
+	if err := model.CheckOpenCount(s.state.Realm, kind, s.countOpen(kind)); err != nil {
+		return api.AsError(err, api.CodeOverloaded).Message
+	}
+	return ""
 }
 
 func convertRemoteWant(requested model.WantCreated, requestedAt time.Time) model.WantCreated {

@@ -1,6 +1,8 @@
 package scheduler_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,4 +89,42 @@ func TestWantThatARestoredRealmRepeatsIsAnsweredAgain(t *testing.T) {
 		{State: api.WantCanceled},
 		{State: api.WantFailed, Message: `realm "site" has an earlier want "x" for site/a/1; use another id`},
 	}, s.readAnswers())
+}
+
+func TestBacklogOfTaintsIsAppliedWithinTheOpenTaintLimit(t *testing.T) {
+	s := newMirrorScript(t)
+	messages := make([]model.Message, model.MaxOpenTaints+100)
+	for index := range messages {
+		messages[index] = model.Message{ID: fmt.Sprint(index), Taint: &model.TaintCreated{Partition: realm + "/a/1"}}
+	}
+	s.deliverMessages(messages...)
+	s.runUntilIdle(func() { require.Less(t, len(s.leader.state.Taints), model.MaxOpenTaints) })
+	appliedCount := 0
+	s.foldLog(s.observer, func(event api.Event) {
+		if event.Type == model.TypeTaintApplied {
+			appliedCount++
+		}
+	})
+	require.Len(t, messages, appliedCount)
+}
+
+func TestBackfillsThatExpandInOneRoundShareTheOpenWantLimit(t *testing.T) {
+	s, unexamined := newMirrorScript(t), &model.Want{}
+	for index := range model.MaxOpenWants/2 - 10 {
+		s.leader.state.Wants[fmt.Sprint(index)] = unexamined
+	}
+	backfill := &model.BackfillCreated{Partition: realm + "/a/{1..100}"}
+	s.deliverMessages(model.Message{ID: "first", Backfill: backfill}, model.Message{ID: "second", Backfill: backfill})
+	s.runUntilIdle(func() {})
+	require.Equal(t, model.MaxOpenWants/2, s.leader.state.CountOpen(model.KindWant))
+}
+
+func TestRequestsThatTheRequesterShouldHaveRefusedAreSkipped(t *testing.T) {
+	s := newMirrorScript(t)
+	s.deliverMessages(
+		model.Message{ID: "b", Backfill: &model.BackfillCreated{Partition: realm + "/a/1", MaxActive: -1}},
+		model.Message{ID: "t", Taint: &model.TaintCreated{Partition: realm + "/a/1", Reason: strings.Repeat("x", model.MaxMessageBytes+1)}},
+		model.Message{ID: "w", Want: &model.WantCreated{Partition: realm + "/a/1"}})
+	s.runUntilIdle(func() { require.Zero(t, len(s.leader.state.Backfills)+len(s.leader.state.Taints)) })
+	require.Len(t, s.leader.state.Wants, 1)
 }

@@ -107,8 +107,6 @@ type Scheduler struct {
 	environment Environment
 	decisions   []*Decision
 	hasBacklog  bool
-	// importedWantCount is the count of wants that the imports of this round open.
-	importedWantCount int
 }
 
 // plan is derived from the State, and is rebuilt in each epoch.
@@ -158,7 +156,7 @@ func (s *Scheduler) Plan(environment Environment) []*Decision {
 	if s.inFlightCount > 0 || s.state.Position < s.awaitedPosition {
 		return nil
 	}
-	s.environment, s.decisions, s.importedWantCount = environment, nil, 0
+	s.environment, s.decisions = environment, nil
 	s.resetRetries()
 	if s.hasEpoch && s.state.Epoch != s.epoch {
 		s.hasEpoch = false
@@ -277,6 +275,15 @@ func (s *Scheduler) addDecision(key model.Key) *model.Batch {
 	batch.Require(model.EpochStream(s.state.Realm), s.epoch)
 	s.decisions = append(s.decisions, &Decision{Batch: batch, key: key})
 	return batch
+}
+
+// countOpen returns the count of open wants, taints or backfills, including those that this round creates.
+func (s *Scheduler) countOpen(kind model.Kind) int {
+	count := s.state.CountOpen(kind)
+	for _, decision := range s.decisions {
+		count += decision.CountRequests(kind)
+	}
+	return count
 }
 
 // attemptStep calls step unless key is delayed, and discards its decisions if a read fails.

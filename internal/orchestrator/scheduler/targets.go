@@ -165,7 +165,7 @@ func (s *Scheduler) checkInput(input string, ancestors []string) (failure string
 	if len(ancestors) >= maxDependencyDepth {
 		return model.FormatMessage("the chain of missing inputs from %s to %s is longer than %d", ancestors[0], input, maxDependencyDepth), nil
 	}
-	err = s.topology.CheckDelivery(s.environment.Reader, s.state.Realm, partition.Realm(input))
+	_, err = s.topology.CheckDelivery(s.environment.Reader, s.state.Realm, partition.Realm(input))
 	if api.CodeOf(err) == api.CodeFailedPrecondition {
 		return model.FormatMessage("input %s is not built, and %s", input, api.AsError(err, api.CodeInternal).Message), nil
 	}

@@ -1,0 +1,75 @@
+package orchestrator
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// A script that applies a job in a trusted realm and then wants its partition
+// here races with the import. So a refusal is delayed by this many checks.
+const (
+	jobImportCheckCount    = 10
+	jobImportCheckInterval = 150 * time.Millisecond
+)
+
+// admitRequest refuses a want, taint or backfill that cannot be served, unless one with id was accepted before.
+func (q *query) admitRequest(kind model.Kind, id, firstPartition string) error {
+	refusal := q.checkNewRequest(kind, firstPartition)
+	if refusal == nil || api.CodeOf(refusal) == api.CodeUnavailable {
+		return refusal
+	}
+	if isRepeated, err := q.reader.Exists(kind.Stream(q.config.Realm, id)); err != nil || isRepeated {
+		return err
+	}
+	return refusal
+}
+
+// checkNewRequest leaves it to another realm to answer whether it has a job for the partition.
+func (q *query) checkNewRequest(kind model.Kind, name string) error {
+	var job *model.Job
+	var refusal error
+	// A match in a stale state is enough, because the scheduler decides again.
+	err := q.fold.withState(q.ctx, func(state *model.State) {
+		job, _ = state.ActiveJobs().FindJob(name)
+		refusal = model.CheckOpenCount(q.config.Realm, kind, state.CountOpen(kind))
+	})
+	switch owner := partition.Realm(name); {
+	case err != nil || refusal != nil:
+		return cmp.Or(err, refusal)
+	case owner != q.config.Realm:
+		_, err = q.checkDelivery(owner)
+		return err
+	case job == nil && kind != model.KindTaint:
+		return q.confirmMissingJob(name)
+	}
+	return nil
+}
+
+// confirmMissingJob refuses a local partition that no job matches, unless it is built.
+func (q *query) confirmMissingJob(name string) error {
+	if head, err := q.reader.ReadPartition(name); err != nil || head.State == api.PartitionBuilt {
+		return err
+	}
+	for count := 0; ; count++ {
+		if _, err := q.findJobName(name); api.CodeOf(err) != api.CodeNotFound {
+			return err
+		}
+		if len(q.config.TrustedRealms) == 0 || count == jobImportCheckCount || notify.Sleep(q.ctx, jobImportCheckInterval) != nil {
+			return api.Errorf(api.CodeInvalidArgument, "%s", model.DescribeMissingJob(name))
+		}
+	}
+}
+
+// checkDelivery is model.Topology.CheckDelivery for a request of the local realm.
+func (q *query) checkDelivery(owner string) (isConfirmed bool, err error) {
+	topology, err := q.readTopology(q.ctx)
+	if err != nil {
+		return false, err
+	}
+	return topology.CheckDelivery(q.reader, q.config.Realm, owner)
+}

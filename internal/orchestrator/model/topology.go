@@ -1,0 +1,49 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// Topology names the other realms that a realm can read.
+type Topology struct {
+	// Mirrored is sorted. Relayed are those of them without a direct link, which need not mirror the local realm.
+	Mirrored, Relayed []string
+	// Unindexed are those whose index is behind, so that a read of their streams would wait.
+	Unindexed []string
+}
+
+// NewTopology returns the topology that status describes.
+func NewTopology(status api.Status) Topology {
+	var topology Topology
+	linked := make(map[string]bool, len(status.Links))
+	for _, link := range status.Links {
+		linked[link.Realm] = true
+	}
+	for _, mirror := range status.Mirrors {
+		topology.Mirrored = append(topology.Mirrored, mirror.Realm)
+		if mirror.UnindexedEvents > 0 {
+			topology.Unindexed = append(topology.Unindexed, mirror.Realm)
+		}
+	}
+	slices.Sort(topology.Mirrored)
+	topology.Relayed = slices.DeleteFunc(slices.Clone(topology.Mirrored), func(realm string) bool { return linked[realm] })
+	return topology
+}
+
+// CheckDelivery returns CodeUnknownRealm or CodeFailedPrecondition if the realms local and owner do not mirror each other.
+// If a relayed owner has no declaration, isConfirmed is false without an error, because the mirror of owner may be stale.
+func (t Topology) CheckDelivery(reader Reader, local, owner string) (isConfirmed bool, err error) {
+	if owner != local && !slices.Contains(t.Mirrored, owner) {
+		return false, api.Errorf(api.CodeUnknownRealm, "realm %q does not mirror realm %q", local, owner)
+	}
+	if !slices.Contains(t.Relayed, owner) {
+		return true, nil
+	}
+	declared, lastVersion, err := ReadLatest[MirrorsDeclared](reader, RelayedStream(owner), TypeMirrorsDeclared)
+	if isConfirmed = slices.Contains(declared.Realms, local); err == nil && lastVersion != api.NoStream && !isConfirmed {
+		err = api.Errorf(api.CodeFailedPrecondition, "realm %q does not mirror realm %q, so it would never act on the request", owner, local)
+	}
+	return isConfirmed, err
+}
