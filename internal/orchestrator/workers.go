@@ -58,10 +58,24 @@ func (o *Orchestrator) DrainWorker(ctx context.Context, request api.DrainWorkerR
 	if request.Resume {
 		eventType = model.TypeWorkerResumed
 	}
-	batch := model.NewBatch(o.config.Realm, model.GenerateNonce())
-	batch.AddWorkerEvent(name, eventType, model.Empty{})
-	if err := q.appendBatch(batch); err != nil {
+	if err := q.appendWorkerEvent(name, eventType); err != nil {
 		return api.Worker{}, err
 	}
 	return readBack(q, describeWorker, name)
+}
+
+// appendWorkerEvent appends conditionally, so that an attempt with an unknown outcome cannot commit after a later request.
+func (q *query) appendWorkerEvent(name, eventType string) error {
+	stream := model.KindWorker.Stream(q.config.Realm, name)
+	for {
+		last, _, err := q.reader.ReadEvent(stream, api.StreamEnd)
+		if err != nil {
+			return err
+		}
+		batch := model.NewBatch(q.config.Realm, model.GenerateNonce())
+		batch.Add(stream, last.Version, eventType, model.Empty{})
+		if err := q.appendBatch(batch); api.CodeOf(err) != api.CodeWrongExpectedVersion {
+			return err
+		}
+	}
 }
