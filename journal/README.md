@@ -41,6 +41,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [build-state](build-state.md) | What does the scheduler keep in memory? |
 | [build-dependencies](build-dependencies.md) | How are cycles found and taints cascaded? |
 | [run-leases](run-leases.md) | How is a run's silence measured? |
+| [build-review](build-review.md) | What did following a want to its output find? |
 | [job-processes](job-processes.md) | How are all processes of a job killed? |
 | [greenhouse-example](greenhouse-example.md) | How does the demo run from one binary? |
 | [security](security.md) | Where do credentials and grants live? |

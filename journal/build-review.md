@@ -1,0 +1,47 @@
+# Following a want to its output
+
+The orchestrator was read along the path of one want, from the client through the scheduler and a worker to headquarters,
+by a reader who had not written it. All faults below were found by reading; no fault run or simulation seed had shown them.
+None gives two live runs or a second terminal event: the store's conditions exclude those, whatever the scheduler decides.
+
+## Faults
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A want that followed a taint was satisfied by the tainted instance | After one refused append the taint waited 250 ms, and wants were evaluated meanwhile | Wants and runs also wait for the retry |
+| The same, for a consumer of another realm's tainted instance | Outbox and invalidations were imported by independent appends | A message waits for the invalidations that precede it in the origin's log |
+| A remote want stayed open forever | Its answer was compared with the state, which is older than the round's reads of the mirror. A want that was created and answered in between lost its answer. | The want is read from the store |
+| So did a want that a restored realm repeated | The owner ignored the duplicate, and the first answer had been skipped | The owner answers again, or fails a want whose ID it knows for another partition |
+| A lost worker came back after its replacement had started, and both exited | It registered at `WorkerLost`, before it had read the later registration | It registers only at the end of its stream |
+| A drain with an unknown outcome could undo a later resume | The append had no condition | It is conditional on the worker's stream |
+| Open backfills and taints had no bound | Only wants were counted | Limits of 1,000 and 2,000 |
+| Backfills that expanded in one round each used the whole allowance of wants | The state does not include the round's decisions | The count includes them, for schedules too |
+
+## Choices
+
+**How long a failing taint suspends builds.** Without a bound, one sealed partition stream would stop a realm's builds
+forever, because a taint cannot be canceled. Waiting only after transient errors is too little: a step also conflicts
+whenever a run that it cancels ends first. So builds wait without limit while the store fails, and for 30 s otherwise.
+
+**Imported taints wait; imported backfills fail.** A dropped taint leaves wrong data in use. Pausing the import is safe for
+taints, because open ones end without a worker or a message. Backfills can wait for answers in the same outbox, so they
+fail as [wants do](review.md#choices).
+
+**A want for a relayed realm without a declaration stays pending.** Refusing it was [tried](audit.md), and refused valid
+wants. Declaring in a realm without jobs would make realms that use no builds append events, and would not help before the
+first contact. Failing the want when a declaration omits the requester would lose valid requests, since a relayed realm's
+mirrors appear one by one. `want why` now names the cause instead.
+
+## The scheduler's polls
+
+Two earlier changes were reviewed: the first poll interval starts when the epoch has committed, and a poll is due an eighth
+of the interval early. Neither can expire a lease early. The lease clock counts from an acknowledgement to the next send,
+and is examined in every round, whether or not a poll is due. Each now has a test that fails without it.
+
+A tick can still skip its poll: the first shared tick after a takeover, and one that follows a tick handled over 31 ms late.
+That delays imports and schedules by at most one interval of 250 ms.
+
+## Left as it is
+
+A restored realm that reuses the ID of a lost taint or backfill for other partitions sees the earlier request's outcome.
+So can a want, if the earlier want's answer arrives first. A fix needs the incarnation in the imported ID, which changes stream names.
