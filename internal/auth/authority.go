@@ -19,10 +19,10 @@ type Config struct {
 	Local transport.Identity
 	// TLS is nil for plain connections.
 	TLS *TLSFiles
-	// UsersFile is optional. Without it and without TLS, every client is an admin.
+	// UsersFile is optional, and requires TLS.
 	UsersFile string
 	// SavedRevocations, unless empty, is where Run keeps a copy of the revocation
-	// list in effect, so that Open does not accept an older one.
+	// lists in effect, so that a restart with an outdated file undoes no revocation.
 	SavedRevocations string
 }
 
@@ -83,9 +83,7 @@ func (a *Authority) reloadIfChanged() {
 }
 
 // RequiresCredentials reports whether clients must authenticate.
-func (a *Authority) RequiresCredentials() bool {
-	return a.config.TLS != nil || a.config.UsersFile != ""
-}
+func (a *Authority) RequiresCredentials() bool { return a.config.TLS != nil }
 
 func (a *Authority) readFileContents() string {
 	paths := []string{a.config.UsersFile}

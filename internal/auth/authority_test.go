@@ -161,7 +161,7 @@ func TestRevocationTakesEffectWhileAnotherFileIsInvalid(t *testing.T) {
 	}
 }
 
-func TestOlderRevocationListIsRefusedAndDoesNotBlockRemovingAUser(t *testing.T) {
+func TestOlderRevocationListUndoesNoRevocationAndDoesNotBlockRemovingAUser(t *testing.T) {
 	f, user := newFixture(t), User{Name: "app"}
 	token := user.GenerateToken()
 	authority := f.openNodeWithUser(user)
@@ -174,7 +174,7 @@ func TestOlderRevocationListIsRefusedAndDoesNotBlockRemovingAUser(t *testing.T) 
 
 	require.NoError(t, os.WriteFile(path, olderList, 0o600))
 	require.NoError(t, UsersFile{}.Write(authority.config.UsersFile))
-	require.ErrorContains(t, authority.Reload(), "older than")
+	require.NoError(t, authority.Reload())
 	require.Error(t, session.Err())
 	_, _, err = authority.Authenticate(t.Context(), revoked)
 	require.ErrorContains(t, err, "is revoked")
@@ -212,6 +212,44 @@ func TestRestartUsesTheNewerOfTheFileAndTheSavedRevocationList(t *testing.T) {
 	replacement := newFixture(t)
 	config.TLS = replacement.openNode("hq", "hq-1", "").config.TLS
 	require.NoError(t, authenticateAfterRestart(replacement.issueCredentials("hq", certs.KindNode, "hq-3", time.Hour)), "another CA starts again at list 1")
+}
+
+func TestListsOfARestoredCAUndoNoRevocation(t *testing.T) {
+	f := newFixture(t)
+	authority := f.openNode("hq", "hq-1", "")
+	authority.config.SavedRevocations = filepath.Join(t.TempDir(), "applied.crl")
+	path := authority.config.TLS.revocationsPath()
+	backup, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var revoked []Credentials
+	requireAllRevoked := func(authority *Authority) {
+		for index, credentials := range revoked {
+			_, _, err := authority.Authenticate(t.Context(), credentials)
+			require.ErrorContains(t, err, "is revoked", "certificate %d of %d", index, len(revoked))
+		}
+	}
+	revokeNode := func(name string) {
+		revoked = append(revoked, f.issueCredentials("hq", certs.KindNode, name, time.Hour))
+		f.revokeName(name)
+		require.NoError(t, authority.Reload())
+		requireAllRevoked(authority)
+	}
+	revokeNode("before-restore")
+	require.NoError(t, os.WriteFile(path, backup, 0o600))
+	revokeNode("equal-number")
+	revokeNode("higher-number")
+
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	require.NoError(t, authority.Run(stopped))
+	restarted, err := Open(authority.config)
+	require.NoError(t, err)
+	requireAllRevoked(restarted)
+
+	require.NoError(t, os.Rename(authority.config.SavedRevocations, path))
+	revokeNode("after-repair")
+	require.Len(t, authority.current.Load().revocations, 1)
+	requireAllRevoked(f.openNode("hq", "empty-node", ""))
 }
 
 func (f fixture) openNodeWithUser(user User) *Authority {

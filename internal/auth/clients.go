@@ -25,10 +25,7 @@ type Credentials struct {
 	TLS *tls.ConnectionState
 }
 
-var (
-	anonymousAdmin   = NewAdmin("anonymous")
-	errWrongPassword = errors.New("the user name or password is wrong")
-)
+var errWrongPassword = errors.New("the user name or password is wrong")
 
 // principalResolver finds the principal of credentials whose expensive check has passed.
 type principalResolver func(*snapshot) (*Principal, error)
@@ -37,9 +34,6 @@ type principalResolver func(*snapshot) (*Principal, error)
 // api.CodeUnauthenticated. The context is canceled if a reload invalidates the
 // credentials or changes the grants. Call release when the request has ended.
 func (a *Authority) Authenticate(ctx context.Context, credentials Credentials) (_ context.Context, release func(), err error) {
-	if !a.RequiresCredentials() {
-		return WithPrincipal(ctx, anonymousAdmin), func() {}, nil
-	}
 	current := a.current.Load()
 	var principal *Principal
 	resolvePrincipal, err := a.selectResolver(ctx, current, credentials)
@@ -87,7 +81,7 @@ func (a *Authority) selectResolver(ctx context.Context, current *snapshot, crede
 		case subject.Realm != a.config.Local.Realm:
 			return nil, fmt.Errorf("the certificate of %q is for realm %q, not %q", subject.Name, subject.Realm, a.config.Local.Realm)
 		case subject.Kind == certs.KindNode:
-			return NewAdmin(subject.Name), nil
+			return &Principal{Name: subject.Name, Grants: []Grant{{Role: RoleAdmin}}}, nil
 		}
 		notFound := fmt.Errorf("the users file has no user %q", subject.Name)
 		return loaded.findPrincipal(notFound, func(user User) bool { return user.Name == subject.Name })

@@ -44,7 +44,8 @@ func (g Grant) String() string {
 func (g Grant) MarshalText() ([]byte, error) { return []byte(g.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler. It refuses "ROLE:", which
-// an unset shell variable produces and which would cover every stream.
+// an unset shell variable produces and which would cover every stream, and
+// "ROLE:site-1", which looks like one realm and would also cover site-10.
 func (g *Grant) UnmarshalText(text []byte) error {
 	role, prefix, hasPrefix := strings.Cut(string(text), ":")
 	if !slices.Contains([]Role{RoleRead, RoleAppend, RoleWorker, RoleAdmin}, Role(role)) || hasPrefix && prefix == "" {
@@ -55,6 +56,9 @@ func (g *Grant) UnmarshalText(text []byte) error {
 		if api.ValidateRealm(realm) != nil || api.ValidateText("prefix", prefix, api.MaxStreamBytes) != nil || strings.HasSuffix(prefix, "*") {
 			return fmt.Errorf("the prefix of grant %q must be the start of a REALM/NAME stream, without wildcards", text)
 		}
+		if realm == prefix && !strings.HasSuffix(prefix, "-") && !strings.HasSuffix(prefix, "_") {
+			return fmt.Errorf("grant %q would cover every realm whose name starts with %q; write \"%s/\" for one realm, or end the prefix with - or _ for several", text, prefix, text)
+		}
 	}
 	*g = Grant{Role: Role(role), Prefix: prefix}
 	return nil
@@ -64,11 +68,6 @@ func (g *Grant) UnmarshalText(text []byte) error {
 type Principal struct {
 	Name   string
 	Grants []Grant
-}
-
-// NewAdmin returns a principal that may do everything.
-func NewAdmin(name string) *Principal {
-	return &Principal{Name: name, Grants: []Grant{{Role: RoleAdmin}}}
 }
 
 // Allows reports whether the principal has role for every stream that starts with prefix.

@@ -33,7 +33,7 @@ type snapshot struct {
 	keyPair     tls.Certificate
 	ca          *x509.Certificate
 	roots       *x509.CertPool
-	revocations *x509.RevocationList
+	revocations certs.Revocations
 
 	// The caches hold successes only, so the issued credentials bound their size.
 	verifiedCertificates sync.Map // DER string to certs.Subject
@@ -112,7 +112,7 @@ func (s *snapshot) verifyCertificate(certificate *x509.Certificate) (certs.Subje
 	if _, err := certificate.Verify(options); err != nil {
 		return certs.Subject{}, err
 	}
-	if err := certs.CheckRevocation(s.revocations, certificate); err != nil {
+	if err := s.revocations.CheckCertificate(certificate); err != nil {
 		return certs.Subject{}, err
 	}
 	subject, err := certs.ParseSubject(certificate)

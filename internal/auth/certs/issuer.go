@@ -117,7 +117,7 @@ func (i *Issuer) Issue(subject Subject, hosts []string, validity time.Duration) 
 	if err != nil {
 		return Files{}, err
 	}
-	recordPath := filepath.Join(i.directory, issuedDirectoryName, FormatSerial(certificate.SerialNumber)+".crt")
+	recordPath := filepath.Join(i.directory, issuedDirectoryName, formatSerial(certificate.SerialNumber)+".crt")
 	if err := writePEM(recordPath, certificateBlock, certificate.Raw); err != nil {
 		return Files{}, err
 	}

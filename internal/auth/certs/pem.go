@@ -36,40 +36,33 @@ func writeKeyPair(files Files, certificateDER []byte, key crypto.Signer) error {
 	return writePEM(files.Certificate, certificateBlock, certificateDER)
 }
 
-func readPEM[T any](path, blockType string, parse func([]byte) (*T, error)) (*T, error) {
+// readPEM parses every block of blockType in the file at path. It returns at least one value, or an error.
+func readPEM[T any](path, blockType string, parse func([]byte) (*T, error)) (values []*T, err error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	block, _ := pem.Decode(content)
-	if block == nil || block.Type != blockType {
-		return nil, fmt.Errorf("%s does not start with a PEM block of type %s", path, blockType)
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != blockType {
+			continue
+		}
+		value, err := parse(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		values = append(values, value)
 	}
-	value, err := parse(block.Bytes)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if len(values) == 0 {
+		return nil, fmt.Errorf("%s has no PEM block of type %s", path, blockType)
 	}
-	return value, nil
+	return values, nil
 }
 
-// ReadCertificate reads a PEM certificate.
+// ReadCertificate reads the first certificate of a PEM file.
 func ReadCertificate(path string) (*x509.Certificate, error) {
-	return readPEM(path, certificateBlock, x509.ParseCertificate)
-}
-
-// EncodeRevocations returns list in the format of ReadRevocations.
-func EncodeRevocations(list *x509.RevocationList) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: revocationBlock, Bytes: list.Raw})
-}
-
-// ReadRevocations reads a PEM revocation list and checks that ca signed it.
-func ReadRevocations(path string, ca *x509.Certificate) (*x509.RevocationList, error) {
-	list, err := readPEM(path, revocationBlock, x509.ParseRevocationList)
+	certificates, err := readPEM(path, certificateBlock, x509.ParseCertificate)
 	if err != nil {
 		return nil, err
 	}
-	if err := list.CheckSignatureFrom(ca); err != nil {
-		return nil, fmt.Errorf("%s is not signed by the CA: %w", path, err)
-	}
-	return list, nil
+	return certificates[0], nil
 }

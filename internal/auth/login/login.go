@@ -126,9 +126,9 @@ func newRevocationCheck(path string, ca *x509.Certificate) (func(tls.ConnectionS
 		return nil, fmt.Errorf("the CA's %s must be in the directory of its certificate: %w", certs.RevocationsFileName, err)
 	}
 	return func(state tls.ConnectionState) error {
-		list, err := certs.ReadRevocations(path, ca)
+		revocations, err := certs.ReadRevocations(path, ca)
 		if err == nil {
-			err = certs.CheckRevocation(list, state.PeerCertificates[0])
+			err = revocations.CheckCertificate(state.PeerCertificates[0])
 		}
 		if err != nil {
 			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"crypto/x509"
-	"fmt"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -24,34 +23,11 @@ type Record struct {
 	serialNumber *big.Int
 }
 
-// FormatSerial returns a serial number in hexadecimal.
-func FormatSerial(serialNumber *big.Int) string { return serialNumber.Text(16) }
-
-// IsRevoked reports whether list contains serialNumber.
-func IsRevoked(list *x509.RevocationList, serialNumber *big.Int) bool {
-	return slices.ContainsFunc(list.RevokedCertificateEntries, func(entry x509.RevocationListEntry) bool {
-		return entry.SerialNumber.Cmp(serialNumber) == 0
-	})
-}
-
-// CheckRevocation returns an error if list contains certificate.
-func CheckRevocation(list *x509.RevocationList, certificate *x509.Certificate) error {
-	if IsRevoked(list, certificate.SerialNumber) {
-		return fmt.Errorf("certificate %s of %q is revoked", FormatSerial(certificate.SerialNumber), certificate.Subject.CommonName)
-	}
-	return nil
-}
-
-// LocateRevocations returns the path of the revocation list beside the CA certificate at caPath.
-func LocateRevocations(caPath string) string {
-	return filepath.Join(filepath.Dir(caPath), RevocationsFileName)
-}
-
 func (i *Issuer) revocationsPath() string { return filepath.Join(i.directory, RevocationsFileName) }
 
 // List returns all issued certificates, ordered by realm, kind, name and expiry.
 func (i *Issuer) List() ([]Record, error) {
-	list, err := ReadRevocations(i.revocationsPath(), i.certificate)
+	revocations, err := ReadRevocations(i.revocationsPath(), i.certificate)
 	if err != nil {
 		return nil, err
 	}
@@ -74,8 +50,8 @@ func (i *Issuer) List() ([]Record, error) {
 		}
 		serialNumber := certificate.SerialNumber
 		records = append(records, Record{
-			Subject: subject, Serial: FormatSerial(serialNumber), Expires: certificate.NotAfter,
-			Revoked: IsRevoked(list, serialNumber), serialNumber: serialNumber,
+			Subject: subject, Serial: formatSerial(serialNumber), Expires: certificate.NotAfter,
+			Revoked: revocations.hasSerial(serialNumber), serialNumber: serialNumber,
 		})
 	}
 	slices.SortFunc(records, func(a, b Record) int {
@@ -84,7 +60,7 @@ func (i *Issuer) List() ([]Record, error) {
 	return records, nil
 }
 
-// Revoke adds records, which List returned, to the revocation list.
+// Revoke adds records, which List returned, to the revocation list. It joins several lists in that file into one.
 func (i *Issuer) Revoke(records []Record) error {
 	// Without the lock, one of two concurrent calls would overwrite the other's entries.
 	lock, err := new(vfs.OS).Lock(i.revocationsPath() + ".lock")
@@ -92,17 +68,24 @@ func (i *Issuer) Revoke(records []Record) error {
 		return err
 	}
 	defer lock.Close()
-	list, err := ReadRevocations(i.revocationsPath(), i.certificate)
+	revocations, err := ReadRevocations(i.revocationsPath(), i.certificate)
 	if err != nil {
 		return err
 	}
-	entries := list.RevokedCertificateEntries
-	for _, record := range records {
-		if !IsRevoked(list, record.serialNumber) {
-			entries = append(entries, x509.RevocationListEntry{SerialNumber: record.serialNumber, RevocationTime: time.Now()})
+	lastNumber := new(big.Int)
+	var entries []x509.RevocationListEntry
+	for _, list := range revocations {
+		entries = append(entries, list.RevokedCertificateEntries...)
+		if list.Number != nil && list.Number.Cmp(lastNumber) > 0 {
+			lastNumber = list.Number
 		}
 	}
-	return i.writeRevocations(new(big.Int).Add(list.Number, big.NewInt(1)), entries)
+	for _, record := range records {
+		entries = append(entries, x509.RevocationListEntry{SerialNumber: record.serialNumber, RevocationTime: time.Now()})
+	}
+	slices.SortStableFunc(entries, func(a, b x509.RevocationListEntry) int { return a.SerialNumber.Cmp(b.SerialNumber) })
+	entries = slices.CompactFunc(entries, func(a, b x509.RevocationListEntry) bool { return a.SerialNumber.Cmp(b.SerialNumber) == 0 })
+	return i.writeRevocations(new(big.Int).Add(lastNumber, big.NewInt(1)), entries)
 }
 
 func (i *Issuer) writeRevocations(number *big.Int, entries []x509.RevocationListEntry) error {
