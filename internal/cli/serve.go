@@ -31,7 +31,7 @@ func newServeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&configPath, "config", "", "the node's YAML configuration `file`")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
-	flags.BoolVar(&options.Insecure, "insecure", false, "listen beyond loopback without TLS, so that anyone on the network can read, append and run jobs")
+	flags.BoolVar(&options.Insecure, "insecure", false, "listen and ship beyond loopback without TLS, so that anyone on the network can read, append and run jobs")
 	flags.BoolVar(&options.FaultInjection, "fault-injection", false, "accept disk and clock faults from `realmlog dev`")
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	cobra.CheckErr(flags.MarkHidden("fault-injection"))

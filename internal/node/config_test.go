@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"net"
 	"os"
 	"path/filepath"
@@ -70,6 +71,16 @@ func TestNodeWithoutTLSRefusesToListenBeyondLoopback(t *testing.T) {
 			require.ErrorContains(t, Run(t.Context(), config, Options{}), *address+": refusing to listen beyond loopback")
 		}
 	}
+	require.NoDirExists(t, config.DataDirectory)
+}
+
+func TestNodeWithoutTLSRefusesToShipBeyondLoopback(t *testing.T) {
+	config, err := loadText(t, t.TempDir(), plainConfig+`uplinks: [{realm: region, addresses: ["127.0.0.2:0", "localhost:0", "[::1]:0", "0.0.0.0:0"]}]`)
+	require.NoError(t, err)
+	config.Listen = Listen{HTTP: "127.0.0.1:0", GRPC: "127.0.0.1:0", Peer: "127.0.0.1:0"}
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	require.ErrorContains(t, Run(stopped, config, Options{}), "0.0.0.0:0: refusing to ship beyond loopback")
 	require.NoDirExists(t, config.DataDirectory)
 }
 

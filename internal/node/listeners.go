@@ -50,3 +50,15 @@ func (l listeners) close() {
 		}
 	}
 }
+
+// checkLoopbackUplinks refuses an uplink address on another host. Whoever answers there gets the realm's whole log.
+func checkLoopbackUplinks(uplinks []Uplink) error {
+	for _, uplink := range uplinks {
+		for _, address := range uplink.Addresses {
+			if host, _, _ := net.SplitHostPort(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+				return fmt.Errorf("uplink address %s: refusing to ship beyond loopback without TLS; configure tls, or pass --insecure", address)
+			}
+		}
+	}
+	return nil
+}

@@ -28,7 +28,7 @@ const leadershipTransferTimeout = 3 * time.Second
 // Options are the settings of a node that come from the command line.
 type Options struct {
 	Release string
-	// Insecure allows listening beyond loopback without TLS.
+	// Insecure allows listening and shipping beyond loopback without TLS.
 	Insecure bool
 	// FaultInjection adds HTTP routes that slow the disk, step the clock and take profiles.
 	FaultInjection bool
@@ -65,7 +65,11 @@ func Run(ctx context.Context, config Config, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if n.listeners, err = openListeners(config.resolveListen(), options.Insecure || config.TLS != nil); err != nil {
+	allowsRemote := options.Insecure || config.TLS != nil
+	if err := checkLoopbackUplinks(config.Uplinks); err != nil && !allowsRemote {
+		return err
+	}
+	if n.listeners, err = openListeners(config.resolveListen(), allowsRemote); err != nil {
 		return err
 	}
 	defer n.listeners.close()
