@@ -34,6 +34,8 @@ type savedCursor struct {
 	Realm        string   `json:"realm,omitempty"`
 	StreamPrefix string   `json:"stream_prefix,omitempty"`
 	Types        []string `json:"types,omitempty"`
+	// Since is that of the first run. A later one, as from a relative time, would skip the events in between.
+	Since time.Time `json:"since,omitzero"`
 }
 
 // Consumer is a replay that resumes where it stopped. Its cursor is saved in the
@@ -67,11 +69,14 @@ type pendingSave struct {
 }
 
 // OpenConsumer loads the cursor of the consumer name. A new consumer starts at
-// request.After. An existing one requires the same Realm, StreamPrefix and Types as before,
-// and that its last event is still at its cursor.
+// request.After and Filter.Since. An existing one ignores both and keeps its first Since. It requires
+// the same Realm, StreamPrefix and Types as before, and that its last event is still at its cursor.
 func OpenConsumer(ctx context.Context, store api.Store, name string, request api.ReadEventsRequest) (*Consumer, error) {
 	if name == "" || request.Backward {
 		return nil, api.Errorf(api.CodeInvalidArgument, "a consumer needs a name and reads forward")
+	}
+	if request.Realm == "" && !request.Filter.Until.IsZero() {
+		return nil, api.Errorf(api.CodeInvalidArgument, "consumer %q needs a realm to use until: commit times do not follow the merged order, so its cursor would skip later events permanently", name)
 	}
 	status, err := store.Status(ctx)
 	if err != nil {
@@ -80,7 +85,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 	c := &Consumer{
 		store: store, stream: status.Realm + "/" + api.ConsumerStreamPrefix + name, request: request, version: api.NoStream,
 		saved: savedCursor{
-			processedEvent: processedEvent{Cursor: request.After}, Realm: request.Realm,
+			processedEvent: processedEvent{Cursor: request.After}, Realm: request.Realm, Since: request.Filter.Since,
 			StreamPrefix: request.Filter.StreamPrefix, Types: slices.Sorted(slices.Values(request.Filter.Types)),
 		},
 		saverStopped: make(chan struct{}),
@@ -88,7 +93,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 	if err := c.loadCursor(ctx); err != nil {
 		return nil, err
 	}
-	c.request.After = c.saved.Cursor
+	c.request.After, c.request.Filter.Since = c.saved.Cursor, c.saved.Since
 	c.acknowledged.Store(&processedEvent{})
 	c.saving, c.stopSaving = context.WithCancelCause(context.WithoutCancel(ctx))
 	go c.saveContinuously()

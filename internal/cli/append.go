@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,7 +94,11 @@ func readInput(command *cobra.Command, path string, maxBytes int) (content []byt
 }
 
 func (f appendFlags) buildEvent(command *cobra.Command) (event api.NewEvent, err error) {
-	event = api.NewEvent{ID: cmp.Or(f.id, uuid.NewString()), Type: f.eventType, Data: []byte(f.data), Metadata: []byte(f.metadata), Seal: f.seal}
+	// An empty --id, as from an unset variable, is refused: with a new ID, a retry would store the event again.
+	if !command.Flags().Changed("id") {
+		f.id = uuid.NewString()
+	}
+	event = api.NewEvent{ID: f.id, Type: f.eventType, Data: []byte(f.data), Metadata: []byte(f.metadata), Seal: f.seal}
 	if f.dataFile != "" {
 		event.Data, err = readInput(command, f.dataFile, api.MaxEventBytes)
 	} else if !eventjson.IsJSON(event.Data) {
