@@ -57,29 +57,28 @@ func (d CertificateDirectory) CheckOwner() error {
 	return err
 }
 
-// Prepare creates the CA and the users, unless they exist.
+// Prepare creates the CA and the users, unless an earlier call has. It refuses any other
+// CA: a fleet would replace the keys in its directory, and issue certificates that its nodes trust.
 func (d CertificateDirectory) Prepare() error {
-	if _, err := os.Stat(d.UsersPath()); err == nil {
+	if _, err := os.Stat(d.PasswordPath()); err == nil {
 		return nil
 	}
-	if _, err := certs.OpenIssuer(string(d)); err != nil {
-		if _, err := certs.CreateIssuer(string(d)); err != nil {
-			return err
-		}
+	if _, err := certs.CreateIssuer(string(d)); err != nil {
+		return fmt.Errorf("a local fleet needs its own CA, so use another directory: %w", err)
 	}
 	admin, password := auth.User{Name: AdminUser, Grants: []auth.Grant{{Role: auth.RoleAdmin}}}, rand.Text()
-	if err := errors.Join(
-		admin.SetPassword(password),
-		auth.WriteSecret(d.PasswordPath(), password),
-		auth.WriteSecret(d.AdminLogin().TokenFile, admin.GenerateToken()),
-	); err != nil {
+	if err := errors.Join(admin.SetPassword(password), auth.WriteSecret(d.AdminLogin().TokenFile, admin.GenerateToken())); err != nil {
 		return err
 	}
-	return auth.UsersFile{Users: []auth.User{
+	users := auth.UsersFile{Users: []auth.User{
 		admin,
 		{Name: workerUser, Grants: []auth.Grant{{Role: auth.RoleWorker}}},
 		{Name: jobUser, Grants: []auth.Grant{{Role: auth.RoleRead}, {Role: auth.RoleAppend}}},
-	}}.Write(d.UsersPath())
+	}}
+	if err := users.Write(d.UsersPath()); err != nil {
+		return err
+	}
+	return auth.WriteSecret(d.PasswordPath(), password)
 }
 
 // IssueCertificate writes a new certificate and key for subject.
@@ -136,10 +135,7 @@ func newProvisioner(options *Options) (p provisioner, err error) {
 }
 
 // HasCertificates reports whether the fleet in directory has run with Options.TLS.
-func HasCertificates(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, certificateDirectoryName))
-	return err == nil
-}
+func HasCertificates(directory string) bool { return hasEntry(directory, certificateDirectoryName) }
 
 // Certificates returns the fleet's certificate directory, which is empty without TLS.
 func (f *Fleet) Certificates() CertificateDirectory { return f.options.CertificateDirectory }

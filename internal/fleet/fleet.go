@@ -43,7 +43,7 @@ func New(options Options) (*Fleet, error) {
 		return nil, err
 	}
 	fleet := &Fleet{options: options}
-	if fleet.lock, err = new(vfs.OS).Lock(filepath.Join(options.Directory, "fleet.lock")); err != nil {
+	if fleet.lock, err = new(vfs.OS).Lock(filepath.Join(options.Directory, lockFileName)); err != nil {
 		return nil, fmt.Errorf("another fleet may be using directory %s: %w", options.Directory, err)
 	}
 	if err := fleet.provisionRealms(); err != nil {

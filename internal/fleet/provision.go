@@ -20,15 +20,6 @@ import (
 	"github.com/kolvana/realmlog/internal/server/access"
 )
 
-// Subdirectories of Options.Directory.
-const (
-	configDirectoryName      = "config"
-	dataDirectoryName        = "data"
-	logDirectoryName         = "logs"
-	workDirectoryName        = "work"
-	certificateDirectoryName = "certs"
-)
-
 const workerCoreCount = 2
 
 // uplink is a link that a realm dials.
@@ -145,15 +136,6 @@ func NewStandaloneNode(options Options, config node.Config, serveFlag string) (*
 		return nil, err
 	}
 	return p.defineNode(config, cmp.Or(options.HQNodeCores, runtime.GOMAXPROCS(0)), serveFlag)
-}
-
-func createSubdirectories(directory string) error {
-	for _, name := range []string{configDirectoryName, dataDirectoryName, logDirectoryName, workDirectoryName} {
-		if err := os.MkdirAll(filepath.Join(directory, name), 0o700); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (p *provisioner) defineNode(config node.Config, coreCount int, serveFlag string) (*Node, error) {

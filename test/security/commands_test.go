@@ -57,6 +57,27 @@ func TestInvalidCertAndUserCommandsChangeNothing(t *testing.T) {
 	require.NotRegexp(t, "rlt_|long secret", string(users))
 }
 
+func TestLocalFleetLeavesTheFilesOfADeploymentUnchanged(t *testing.T) {
+	t.Parallel()
+	withCA, withConfig := t.TempDir(), t.TempDir()
+	runCommand(t, "cert", "ca", "--dir", withCA+"/certs")
+	runCommand(t, "cert", "node", "hq-1", "--realm", "hq", "--host", "localhost", "--dir", withCA+"/certs")
+	require.NoError(t, os.Mkdir(withConfig+"/config", 0o700))
+	require.NoError(t, os.WriteFile(withConfig+"/config/hq-1.yaml", []byte("realm: hq\n"), 0o600))
+	for directory, name := range map[string]string{withCA: "certs/hq/node-hq-1.key", withConfig: "config/hq-1.yaml"} {
+		expected, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		local, err := fleet.New(fleet.Options{Shape: fleet.Shape{HQNodes: 1}, Directory: directory, TLS: true})
+		if err == nil {
+			local.Close(0)
+		}
+		require.ErrorContains(t, err, "use another")
+		actual, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
 func TestRestoreFromAMirrorUsesOneCertificatePerRealm(t *testing.T) {
 	f := startFleet(t, harness.Options{Shape: harness.Shape{Sites: 1}})
 	require.NoError(t, f.appendEvent(f.NewClient("site-01"), "site-01/a"))

@@ -83,3 +83,25 @@ func TestJobCannotReadTokenFromWorkerProcess(t *testing.T) {
 	require.Contains(t, output, "Permission denied")
 	require.NotContains(t, output, "rlt_")
 }
+
+func TestOtherUsersCannotReadDataBackupsOrOutputs(t *testing.T) {
+	f := startFleet(t, harness.Options{})
+	admin, directory := f.Certificates().AdminLogin(), t.TempDir()
+	harness.StartCommand(t, "worker", "--name=board", "--work-dir", f.Directory(), "--output-dir", directory,
+		"--endpoint", f.Node("hq-1").GRPCAddress, "--ca", admin.CA, "--token-file", admin.TokenFile)
+	f.applyJob("hq", "sh", "-c", `truncate --size "$0" "$REALMLOG_OUTPUT"`, strconv.Itoa(api.MaxOutputBytes+1))
+	require.Zero(t, f.RunCommand("hq", "want", "create", "hq/hq/1", "--wait").ExitCode)
+	require.Zero(t, f.RunCommand("hq", "backup", filepath.Join(directory, "hq.backup")).ExitCode)
+	f.Stop("hq-1")
+	for _, root := range []string{directory, f.Node("hq-1").DataDirectory} {
+		entryCount := 0
+		require.NoError(t, filepath.Walk(root, func(path string, info os.FileInfo, err error) error {
+			if err == nil && path != root {
+				entryCount++
+				require.Zero(t, info.Mode()&0o007, "%s has mode %v", path, info.Mode())
+			}
+			return err
+		}))
+		require.GreaterOrEqual(t, entryCount, 2)
+	}
+}

@@ -114,7 +114,8 @@ func (w workspace) retainOutput(source io.Reader) (*api.Output, error) {
 	if err = errors.Join(err, disk.MkdirAll(directory)); err != nil {
 		return nil, err
 	}
-	temporary, err := os.Create(filepath.Join(directory, "partial-"+model.GenerateNonce()))
+	// Workers that share the directory may have different user IDs, so the group can read.
+	temporary, err := os.OpenFile(filepath.Join(directory, "partial-"+model.GenerateNonce()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
 	if err != nil {
 		return nil, err
 	}
