@@ -14,7 +14,7 @@ tls:
   key: node.key
 users_file: users.yaml
 remote_appends:
-  # Each site can append under its own name only.
+  # Each site can append under its own name only. Like all streams of hq, these are mirrored at every site.
   - {realms: ["site-*"], prefixes: ["hq/inbox/{realm}/"]}
 listen:
   link: 10.0.0.11:7403

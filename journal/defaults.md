@@ -1,0 +1,68 @@
+# Defaults that could lose data, leak it or give a wrong answer
+
+**Problem.** A caveat in a manual protects only its readers. Every warning, limit and safety option in the docs, the help
+texts, the configuration, the units and the Go client was listed, with every `slog.Warn` call. Rows marked *run* were tried on
+real processes with one node per realm, by a script or a test. The others were judged from the code and the existing tests.
+
+## Changed
+
+Each has a test that failed before the change. All but the last were also reproduced on real processes.
+
+| Default | What happened | Now |
+| --- | --- | --- |
+| `replay --consumer NAME --since 2s` | After 3 s without the consumer, it skipped an event | The first `Since` is saved with the cursor |
+| `replay --consumer NAME --until TIME`, merged | A site's older backlog moved the cursor past a newer event, which no later run printed | Refused without `--realm` |
+| `append --id "$UNSET"` | Each retry stored the event under a new UUID | Refused |
+| `dev --data-dir .` beside `certs/`, the default of `cert ca` | It adopted that CA, replaced the key of `hq-1` and issued further certificates. It also overwrote `config/hq-1.yaml` | Refused |
+| `cert revoke` after the CA was restored from a backup | The new list had the applied list's number, so a revoked admin could read again | A node applies the union of its lists |
+| The grant `read:site-1` | It covered every realm whose name starts so | Refused |
+| A large output in an existing `--output-dir` | Mode 0644 | 0640; the worker's unit also has a private state directory |
+| An uplink to another host without `tls` | Only listen addresses needed `--insecure` | Uplinks need it too |
+
+**Revocations.** Refusing a list that omits an applied entry would also refuse its new entries, and for as long as the CA
+is not repaired. Saving serial numbers would need a new format with a checksum. Concatenated signed lists need neither, an
+earlier release reads the first one, and the same file repairs the CA.
+
+**`Since`.** Requiring an equal value, as for the prefix, would refuse every restart with a relative time. Ignoring it
+after the first run would deliver a site's older backlog only if the consumer had been restarted.
+
+**Grants.** Reading `site-1` as `site-1/` would silently empty the replays of a user who meant `site` as a prefix.
+
+**`dev`.** Refusing every directory that is not empty would also refuse one that holds only the output of `dev` itself.
+
+## Not changed, although a wrong result is possible
+
+| Case | Observed | Why it stays |
+| --- | --- | --- |
+| A bare version or KurrentDB revision after a restore | *Run:* `--from 2` was refused until the stream had a new version 1, and then skipped it | Versions have no gaps and the lost ones are unknown, so both histories issue the same number. The two requests are equal byte for byte |
+| An expected version after a restore | *Run:* accepted once the stream had reached it again | The same. A required founding ID would break the documented append and every KurrentDB client; an optional one changes no default |
+| A bare cursor after another `init` | *Run:* refused until the new log had reached it | A position is a valid cursor in a new realm, and empty disks cannot tell a first `init` from a second |
+| Two restores over HTTP or gRPC with one `incarnation_id` | *Run:* equal cursors for different events. Without the parameter they differed | It is not a default: the command fences each time. Empty nodes cannot know that a fence was used. A second, random incarnation after the fenced one would close it, but a mirror recognizes a fenced source by its last incarnation, and would report a fork if that had not been shipped |
+| Importing a file without IDs again after it has grown | *Run:* its first line was stored twice, and counted as appended | It looks like another file that starts alike. IDs from a prefix would drop that file's events |
+| A backward stream read in Go or gRPC without a start | It starts at version 0, not at the end as in HTTP | 0 is also where a backward pagination ends, and running workers send exactly this request. It needs an optional `From` and a new protobuf field |
+| `replay --consumer` into a pipe whose reader exits | Events in the pipe's buffer count as printed | A pipe has no acknowledgement. The Go consumer has one |
+| The consumers in `partition show` | They are cut after 1,000, without a sign | It is a display only: a taint follows all of them |
+| Every site mirrors all of headquarters | That includes other sites' appends to `hq/inbox/` | A mirror is one chain of hashes. Such appends are denied by default |
+| Outputs above 16 MiB | They have one copy, outside backups | They can be rebuilt, and a missing one fails its consumer |
+| A node or `dev` without TLS; the control API | Every local user is an admin, or can stop processes | They use loopback only and refuse other origins. `dev --tls` protects the data |
+| Clients without the current revocation list; the `worker` role; a job's user ID | See the [limits](../docs/security.md#limits) | Each needs a stolen credential or the right to define jobs |
+| A user name that is removed and added again | Its unrevoked certificates authenticate again | `user` commands do not have the CA's key |
+
+## Safe as they are
+
+| Subject | Verdict |
+| --- | --- |
+| File modes | *Run* with umask 022: of a TLS fleet's data, logs, configurations, keys, tokens and a backup, only certificates and the revocation list were readable by others |
+| Metrics, console, status, backup, pprof | *Run:* 401 with TLS. pprof exists only in nodes of a local fleet. Health checks and KurrentDB discovery show no events |
+| Secrets | *Run:* none in logs, process arguments, the control API, job environments, or the errors for a malformed token and an endpoint with a password |
+| `init` or `restore` of a founded realm; `restore` and `member remove` without `--yes`; removing the last voter; `fork resolve` without a fork; `backup` onto a file | *Run:* all refused |
+| A fence of a site that is only cut off | *Run:* headquarters shows the link as down and the site keeps its events. A backup, a restore and `fork resolve` shipped them |
+| `job delete`, `user remove`, `cert revoke`, `cert ca`, `user add`, `taint create` | The first three ask, the next two replace nothing, and a taint deletes no event |
+| `bench`; `dev` without `--data-dir` | The first ignores `REALMLOG_ENDPOINT`. The second says at its start that it deletes its data |
+| `--insecure`, `--stale`, `--overwrite`, `--pass-env`, `--job-cert`, `relays`, `trusted_realms`, `remote_appends` with TLS, `founding_id=current` | Off by default |
+| The Go client | Credentials need TLS, reads are linearizable, and an omitted `ExpectedVersion` is 0, which is checked |
+| Limits of size, connections, memory, disk space and open wants | A request waits or is refused, and a killed node recovers. A cut list or page has a continuation |
+| A schedule's `catch_up`; a lease lost in an outage; a truncated log | They cost derived data only |
+| Warnings that truncate, rebuild or set aside data | They concern indexes, checkpoints, or bytes that contradict the committed history |
+| Warnings that skip a build event, a run's result or a saved revocation list | The event stays in the log, the run ends with its lease, and the configured list still applies |
+| All other warnings | They announce a retry, a wait, a closed connection or slower operation |
