@@ -30,7 +30,7 @@ const (
 
 // Hook runs before an operation with no lock held, so it may block or call
 // Crash. If it returns an error, the operation fails and has no effect, except
-// that EIO from a file's sync drops the pending writeback.
+// that EIO or ENOSPC from a file's sync drops the pending writeback.
 type Hook func(operation Operation, path string) error
 
 // Memory is a filesystem in memory that tracks which data is durable. It is

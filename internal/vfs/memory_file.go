@@ -71,7 +71,7 @@ func (f *memoryFile) Sync() error {
 		f.inode.syncData()
 		return nil
 	})
-	if errors.Is(err, syscall.EIO) {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
 		f.fs.mutex.Lock()
 		defer f.fs.mutex.Unlock()
 		f.inode.dirtyStart, f.inode.dirtyEnd = 0, 0

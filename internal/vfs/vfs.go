@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"syscall"
 )
 
 // FS is a filesystem. A created, renamed or removed directory entry is durable
@@ -48,6 +49,15 @@ type File interface {
 type Stamp struct {
 	Inode      uint64
 	BirthNanos int64
+}
+
+// MarkPermanent returns err, the error of a sync, in a form that does not wrap
+// syscall.ENOSPC. Callers retry after that error, but a failed sync must not be retried.
+func MarkPermanent(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return errors.New(err.Error())
+	}
+	return err
 }
 
 // ReadFile returns the content of path.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+
+	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 const (
@@ -152,7 +154,7 @@ func (f *openFile) initialize(recordEnd int64, isUrgent func() bool) error {
 }
 
 // Release drops the whole files that hold only records below before. It may run
-// concurrently with Write and Prepare.
+// concurrently with Write and Prepare, and be repeated only after syscall.ENOSPC.
 func (l *Log) Release(before Sequence) error {
 	for {
 		if released, err := l.releaseOldestFile(before); !released || err != nil {
@@ -162,6 +164,7 @@ func (l *Log) Release(before Sequence) error {
 }
 
 // releaseOldestFile syncs the directory after each file, so that a crash leaves no gap.
+// Only then may the file be recycled, or a crash could leave a new header under the old name.
 func (l *Log) releaseOldestFile(before Sequence) (released bool, err error) {
 	l.directoryMutex.Lock()
 	defer l.directoryMutex.Unlock()
@@ -173,16 +176,23 @@ func (l *Log) releaseOldestFile(before Sequence) (released bool, err error) {
 		return false, nil
 	}
 	path, freePath := l.formatPath(completed[0].number, fileSuffix), l.formatPath(completed[0].number, freeSuffix)
-	if completed[0].size != min(currentBytes, l.options.MaxFileBytes) || len(l.freePaths) == maxFreeFiles {
+	isRecycled := completed[0].size == min(currentBytes, l.options.MaxFileBytes) && len(l.freePaths) < maxFreeFiles
+	if isRecycled {
+		err = l.fs.Rename(path, freePath)
+	} else {
 		err = l.fs.Remove(path)
-	} else if err = l.fs.Rename(path, freePath); err == nil {
-		l.freePaths = append(l.freePaths, freePath)
+	}
+	if err == nil {
+		err = vfs.MarkPermanent(l.fs.SyncDir(l.directory))
 	}
 	if err != nil {
 		return false, err
 	}
+	if isRecycled {
+		l.freePaths = append(l.freePaths, freePath)
+	}
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.completed = l.completed[1:]
-	l.mutex.Unlock()
-	return true, l.fs.SyncDir(l.directory)
+	return true, nil
 }

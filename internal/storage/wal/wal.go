@@ -94,7 +94,7 @@ func Open(fs vfs.FS, directory string, options Options, visit func(Sequence, []b
 }
 
 // Write appends record and syncs it. After syscall.ENOSPC from a write the call
-// may be repeated; any other failure, and every failed sync, is permanent.
+// may be repeated; any other failure, and a failed sync of record, is permanent.
 // Write must not run concurrently with itself or Close.
 func (l *Log) Write(record []byte) (Sequence, error) {
 	if l.failure != nil {
@@ -138,12 +138,8 @@ func (l *Log) StartWrite(writer AsyncWriter, record []byte, done func(Sequence, 
 // finishWrite records err, the outcome of the sync of l.buffer.
 func (l *Log) finishWrite(err error) (Sequence, error) {
 	if err != nil {
-		// The text alone is kept, so that ENOSPC from a sync does not look retryable.
-		if errors.Is(err, syscall.ENOSPC) {
-			err = errors.New(err.Error())
-		}
-		l.failure = err
-		return 0, err
+		l.failure = vfs.MarkPermanent(err)
+		return 0, l.failure
 	}
 	l.offset += int64(len(l.buffer))
 	if cap(l.buffer) > maxRetainedBuffer {

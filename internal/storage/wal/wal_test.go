@@ -44,6 +44,16 @@ func writeRecords(t testing.TB, log *Log, first, last Sequence) {
 
 func ignoreRecord(Sequence, []byte) error { return nil }
 
+// injectError makes every later call of failedOperation return err.
+func injectError(fs *vfs.Memory, failedOperation vfs.Operation, err error) {
+	fs.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == failedOperation {
+			return err
+		}
+		return nil
+	})
+}
+
 func TestPowerLossAtEveryOperationKeepsSyncedRecords(t *testing.T) {
 	fs, random := vfs.NewMemory(), rand.New(rand.NewPCG(1, 2))
 	var synced Sequence
@@ -142,12 +152,7 @@ func TestRecordLargerThanAFileIsNotPrecededByZeroes(t *testing.T) {
 func TestRecordAfterAFailedFileReplacementIsDurable(t *testing.T) {
 	fs := vfs.NewMemory()
 	log, _, _ := openAndVerify(t, fs)
-	fs.SetHook(func(operation vfs.Operation, _ string) error {
-		if operation == vfs.OperationSyncDir {
-			return syscall.ENOSPC
-		}
-		return nil
-	})
+	injectError(fs, vfs.OperationSyncDir, syscall.ENOSPC)
 	_, err := log.Write(make([]byte, smallFiles.MaxFileBytes))
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	fs.SetHook(nil)
@@ -157,15 +162,27 @@ func TestRecordAfterAFailedFileReplacementIsDurable(t *testing.T) {
 	require.Equal(t, Sequence(1), last)
 }
 
+func TestFileIsNotRecycledAfterAFailedDirectorySync(t *testing.T) {
+	fs, options, record := vfs.NewMemory(), Options{MinFileBytes: 2048, MaxFileBytes: 2048}, make([]byte, 1000)
+	log, err := Open(fs, "wal", options, ignoreRecord)
+	require.NoError(t, err)
+	for range 3 {
+		_, err := log.Write(record)
+		require.NoError(t, err)
+	}
+	injectError(fs, vfs.OperationSyncDir, syscall.ENOSPC)
+	releaseErr := log.Release(3)
+	require.Error(t, releaseErr)
+	require.Error(t, log.Prepare())
+	_, err = Open(fs.Crash(nil), "wal", options, ignoreRecord)
+	require.NoError(t, err)
+	require.NotErrorIs(t, releaseErr, syscall.ENOSPC)
+}
+
 func TestFailedSyncIsPermanentAndReopeningSyncsTheRecord(t *testing.T) {
 	fs := vfs.NewMemory()
 	log, _, _ := openAndVerify(t, fs)
-	fs.SetHook(func(operation vfs.Operation, _ string) error {
-		if operation == vfs.OperationSync {
-			return syscall.EIO
-		}
-		return nil
-	})
+	injectError(fs, vfs.OperationSync, syscall.EIO)
 	_, err := log.Write(buildRecord(1))
 	require.ErrorIs(t, err, syscall.EIO)
 	fs.SetHook(nil)
