@@ -67,10 +67,16 @@ func (o *OS) MkdirAll(path string) error {
 			err = os.Mkdir(path, 0o700)
 		}
 	}
-	if err != nil && !errors.Is(err, fs.ErrExist) {
+	existed := errors.Is(err, fs.ErrExist)
+	if err != nil && !existed {
 		return err
 	}
-	return o.SyncDir(parent)
+	err = o.SyncDir(parent)
+	if existed && (errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EINVAL)) {
+		// An operator created path, below a directory that is unreadable or has no fsync, as on squashfs.
+		return nil
+	}
+	return err
 }
 
 // List implements FS.
@@ -120,11 +126,15 @@ func (*OS) Stamp(path string) (Stamp, error) {
 
 // FreeBytes implements FS.
 func (*OS) FreeBytes(directory string) (uint64, error) {
-	var status unix.Statfs_t
+	status, err := statFilesystem(directory)
+	return status.Bavail * uint64(status.Bsize), err
+}
+
+func statFilesystem(directory string) (status unix.Statfs_t, err error) {
 	if err := unix.Statfs(directory, &status); err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: directory, Err: err}
+		return unix.Statfs_t{}, &fs.PathError{Op: "statfs", Path: directory, Err: err}
 	}
-	return status.Bavail * uint64(status.Bsize), nil
+	return status, nil
 }
 
 type osFile struct {

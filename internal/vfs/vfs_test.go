@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestImplementationsAgree(t *testing.T) {
@@ -77,5 +80,20 @@ func TestCrashLosesFileWithoutDirectorySync(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrNotExist)
 	require.NoError(t, disk.SyncDir("."))
 	_, err = disk.Crash(nil).Open("file")
+	require.NoError(t, err)
+}
+
+func TestExistingDirectoryNeedsNoReadableParent(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.Mkdir("data", 0o700))
+	require.NoError(t, os.Chmod(".", 0o111))
+	defer func() { require.NoError(t, os.Chmod(".", 0o700)) }()
+	// Root bypasses permissions unless its thread has another filesystem user ID. For other users, Setfsuid does nothing.
+	const nobodyUserID = 65534
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	require.NoError(t, unix.Setfsuid(nobodyUserID))
+	err := new(OS).MkdirAll("data")
+	require.NoError(t, unix.Setfsuid(os.Geteuid()))
 	require.NoError(t, err)
 }
