@@ -21,7 +21,7 @@ func (n *Node) enableAsyncWrites() (closeWriter func() error) {
 	if _, isOS := n.config.FS.(*vfs.OS); !isOS {
 		return func() error { return nil }
 	}
-	writer, err := vfs.OpenAsyncWriter()
+	writer, err := vfs.OpenAsyncWriter(n.disk.WALDirectory())
 	if err != nil {
 		cmp.Or(n.config.Logger, slog.Default()).Info("io_uring is unavailable; the WAL uses blocking writes, which take more CPU time", "error", err)
 		return func() error { return nil }

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,9 @@ import (
 
 // ErrIncompleteWrite means that an AsyncWriter has not written all data. The caller
 // repeats the whole write with WriteAt, which reports the cause if there is one, and Sync.
+//
+// The cause may be a failed sync, after which Linux marks the pages clean. That loses
+// nothing if the file has no other unsynced data, because the repetition makes them dirty again.
 var ErrIncompleteWrite = errors.New("the asynchronous write is incomplete")
 
 // AsyncWriter runs one durable write at a time on a kernel thread, through io_uring.
@@ -33,8 +37,12 @@ type asyncWrite struct {
 	done func(error)
 }
 
-// OpenAsyncWriter fails if the kernel lacks io_uring or does not permit it, as in most containers.
-func OpenAsyncWriter() (*AsyncWriter, error) {
+// OpenAsyncWriter returns a writer for the files of directory. It fails if their filesystem
+// may ignore RWF_DSYNC, or if the kernel lacks io_uring or does not permit it, as in most containers.
+func OpenAsyncWriter(directory string) (*AsyncWriter, error) {
+	if err := checkSyncFlagSupport(directory); err != nil {
+		return nil, err
+	}
 	opened, err := openRing()
 	if err != nil {
 		return nil, err
@@ -44,7 +52,21 @@ func OpenAsyncWriter() (*AsyncWriter, error) {
 	return w, nil
 }
 
-// StartWrite writes data to file at offset and syncs it, without blocking. It
+// checkSyncFlagSupport accepts only filesystems that are known to implement RWF_DSYNC. Linux
+// leaves that flag to each filesystem: 9p can ignore it without an error, and FUSE can leave it to its server.
+func checkSyncFlagSupport(directory string) error {
+	status, err := statFilesystem(directory)
+	if err != nil {
+		return err
+	}
+	switch status.Type {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC:
+		return nil
+	}
+	return fmt.Errorf("%w: the filesystem of %s has type %#x, which may ignore RWF_DSYNC", errors.ErrUnsupported, directory, status.Type)
+}
+
+// StartWrite writes data to file at offset and syncs that range, without blocking. It
 // passes the outcome to done, perhaps before it returns: nil, ErrIncompleteWrite or a
 // permanent failure. Until then, file must stay open, data must not change, and no other write may start.
 func (w *AsyncWriter) StartWrite(file File, data []byte, offset int64, done func(error)) {
@@ -71,7 +93,6 @@ func (w *AsyncWriter) finishWrite(result int) {
 		write.file.fs.waitSyncDelay()
 		write.done(nil)
 	case result >= 0, errno == syscall.ENOSPC, errno == syscall.ECANCELED, errno == syscall.EINTR, errno == syscall.EAGAIN, errno == syscall.EOPNOTSUPP:
-		// Writing all data again makes its pages dirty again, so the next sync cannot skip them.
 		write.done(ErrIncompleteWrite)
 	default:
 		write.done(&fs.PathError{Op: "write and sync", Path: write.file.Name(), Err: errno})

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -12,13 +13,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// openAsyncWriter returns a function that starts a write and waits for its outcome.
-func openAsyncWriter(t *testing.T) func(File, []byte, int64) error {
-	writer, err := OpenAsyncWriter()
+func openWriterOrSkip(t *testing.T) *AsyncWriter {
+	writer, err := OpenAsyncWriter(t.TempDir())
 	if err != nil {
 		t.Skipf("io_uring is unavailable: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, writer.Close()) })
+	return writer
+}
+
+// openAsyncWriter returns a function that starts a write and waits for its outcome.
+func openAsyncWriter(t *testing.T) func(File, []byte, int64) error {
+	writer := openWriterOrSkip(t)
 	return func(file File, data []byte, offset int64) error {
 		outcome := make(chan error, 1)
 		writer.StartWrite(file, data, offset, func(err error) { outcome <- err })
@@ -92,4 +98,26 @@ func TestSyncDelayAppliesToAsyncWrites(t *testing.T) {
 	start := time.Now()
 	require.NoError(t, writeAndSync(file, []byte{1}, 0))
 	require.GreaterOrEqual(t, time.Since(start), delay)
+}
+
+func TestAsyncWriterRefusesAFilesystemThatMayIgnoreTheSyncFlag(t *testing.T) {
+	_, err := OpenAsyncWriter("/proc/self")
+	require.ErrorIs(t, err, errors.ErrUnsupported)
+	require.ErrorContains(t, err, "RWF_DSYNC")
+}
+
+func TestAsyncWriteThatACompletionStartsIsAccepted(t *testing.T) {
+	writer := openWriterOrSkip(t)
+	descriptor, err := unix.MemfdCreate("file", 0)
+	require.NoError(t, err)
+	file := &osFile{File: os.NewFile(uintptr(descriptor), "file"), fs: &OS{}}
+	defer file.Close()
+	// The second write can start while the thread of the first is still in io_uring_enter.
+	outcome := make(chan error, 1)
+	for range 20_000 {
+		writer.StartWrite(file, []byte{1}, 0, func(firstErr error) {
+			writer.StartWrite(file, []byte{2}, 1, func(secondErr error) { outcome <- errors.Join(firstErr, secondErr) })
+		})
+		require.NoError(t, <-outcome)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"structs"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -28,7 +29,7 @@ type ringParameters struct {
 	_                                [3]uint32
 	features                         uint32
 	_                                [4]uint32
-	submissionOffsets                struct{ head, tail, _, _, _, _, array, _, _, _ uint32 }
+	submissionOffsets                struct{ _, tail, _, _, _, _, array, _, _, _ uint32 }
 	completionOffsets                struct{ head, tail, _, _, _, array, _, _, _, _ uint32 }
 }
 
@@ -69,6 +70,10 @@ func openRing() (*ring, error) {
 	// The runtime polls only non-blocking descriptors.
 	err := unix.SetNonblock(int(descriptor), true)
 	r.descriptor, r.file = descriptor, os.NewFile(descriptor, "io_uring")
+	if err == nil {
+		// NewFile reports no failure to register with the poller, after which no completion would be received.
+		err = r.file.SetReadDeadline(time.Time{})
+	}
 	if err == nil {
 		err = r.mapQueues()
 	}
@@ -113,10 +118,14 @@ func (r *ring) locateWord(offset uint32) *atomic.Uint32 {
 // submit reports whether the kernel has accepted entry. The system call is raw, so entry must have flagAsync.
 func (r *ring) submit(entry submission) (isAccepted bool) {
 	*(*submission)(unsafe.Pointer(&r.submissions[0])) = entry
-	offsets := &r.parameters.submissionOffsets
-	r.locateWord(offsets.tail).Store(r.locateWord(offsets.head).Load() + 1)
-	count, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, r.descriptor, 1, 0, 0, 0, 0)
-	return errno == 0 && count == 1
+	// The tail is not derived from the head, which the kernel may update after it has posted the completion.
+	tail := r.locateWord(r.parameters.submissionOffsets.tail)
+	previousTail := tail.Add(1) - 1
+	if count, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, r.descriptor, 1, 0, 0, 0, 0); errno != 0 || count != 1 {
+		tail.Store(previousTail)
+		return false
+	}
+	return true
 }
 
 // receiveResults passes the result of each completion to handle until r.file is closed.

@@ -1,4 +1,4 @@
-// Package disk stores the consensus state of one node: synchronously, without goroutines, on a vfs.FS.
+// Package disk stores the consensus state of one node on a vfs.FS. It starts no goroutine.
 //
 // The directory holds:
 //
@@ -91,6 +91,9 @@ func Open(options Options) (*Disk, *wire.Record, error) {
 
 func (d *Disk) joinPath(name string) string { return filepath.Join(d.options.Directory, name) }
 
+// WALDirectory returns the directory of the files that Write and StartWrite write.
+func (d *Disk) WALDirectory() string { return d.joinPath(walName) }
+
 func (d *Disk) writeFirstRecord(stored *wire.Record, lost bool) error {
 	stored.State = &wire.State{Realm: d.options.Realm, Node: d.options.Node}
 	if lost {
@@ -103,7 +106,7 @@ func (d *Disk) replayWAL() (stored *wire.Record, err error) {
 	stored, d.spans = &wire.Record{}, nil
 	d.releaseBefore.Store(0)
 	var lastSequence wal.Sequence
-	d.log, err = wal.Open(d.options.FS, d.joinPath(walName), d.options.WAL, func(sequence wal.Sequence, data []byte) error {
+	d.log, err = wal.Open(d.options.FS, d.WALDirectory(), d.options.WAL, func(sequence wal.Sequence, data []byte) error {
 		// The copy lets the content of a whole WAL file be freed.
 		record, err := wire.DecodeRecord(slices.Clone(data))
 		if errors.Is(err, codec.ErrMalformed) {
@@ -133,7 +136,7 @@ func (d *Disk) replaceWAL() (*wire.Record, error) {
 	if err := fs.Remove(d.joinPath(damagedWALName)); err != nil {
 		return nil, err
 	}
-	if err := fs.Rename(d.joinPath(walName), d.joinPath(damagedWALName)); err != nil {
+	if err := fs.Rename(d.WALDirectory(), d.joinPath(damagedWALName)); err != nil {
 		return nil, err
 	}
 	if err := fs.SyncDir(d.options.Directory); err != nil {
