@@ -13,6 +13,9 @@ const (
 	// A ping precedes a write at most once per pingInterval, and must be answered within pingTimeout.
 	pingInterval = 2 * time.Second
 	pingTimeout  = 3 * time.Second
+	// No ping can follow a blocked write, so it must end within writeTimeout plus its duration at minBytesPerSecond.
+	writeTimeout      = pingInterval + pingTimeout
+	minBytesPerSecond = 256 << 10
 	// writeChunkBytes is the size from which encoded messages are written without adding more.
 	writeChunkBytes = 256 << 10
 	// frameLengthBytes is the fixed width of the uvarint that precedes a message.
@@ -49,11 +52,11 @@ func (c *connection) receivePongs() {
 	}
 }
 
-// canWriteInline reports whether writeChunk returns without waiting, and the kernel has all earlier bytes.
+// canWriteInline reports whether Write returns without waiting, and the kernel has all earlier bytes.
 func (c *connection) canWriteInline() bool { return c.Socket != nil && !c.Socket.HasOverflow() }
 
-// writeChunk makes one write of the leading messages and returns the others.
-func (c *connection) writeChunk(messages []wire.Message) ([]wire.Message, error) {
+// encodeChunk encodes the leading messages for one write, which must follow at once.
+func (c *connection) encodeChunk(messages []wire.Message) (chunk []byte, remaining []wire.Message) {
 	buffer := c.buffer[:0]
 	if time.Since(c.lastPing) >= pingInterval && c.awaitsPong.CompareAndSwap(false, true) {
 		buffer, c.lastPing = append(buffer, 0), time.Now()
@@ -65,23 +68,31 @@ func (c *connection) writeChunk(messages []wire.Message) ([]wire.Message, error)
 	if cap(buffer) <= 8*writeChunkBytes {
 		c.buffer = buffer
 	}
-	_, err := c.Write(buffer)
-	return messages, err
+	return buffer, messages
 }
 
 // writeAndFlush waits until the kernel has accepted all earlier bytes and messages.
-func (c *connection) writeAndFlush(messages []wire.Message) (err error) {
-	for {
-		if c.Socket != nil && c.Socket.HasOverflow() {
-			err = c.Socket.Flush()
-		}
-		if err != nil || len(messages) == 0 {
-			return err
-		}
-		if messages, err = c.writeChunk(messages); err != nil {
-			return err
-		}
+func (c *connection) writeAndFlush(messages []wire.Message) error {
+	defer func() { _ = c.SetWriteDeadline(time.Time{}) }()
+	err := c.flushChunk(nil)
+	for err == nil && len(messages) > 0 {
+		var chunk []byte
+		chunk, messages = c.encodeChunk(messages)
+		err = c.flushChunk(chunk)
 	}
+	return err
+}
+
+// flushChunk waits until the kernel has accepted all earlier bytes and chunk, which may be empty.
+func (c *connection) flushChunk(chunk []byte) (err error) {
+	_ = c.SetWriteDeadline(time.Now().Add(writeTimeout + time.Duration(len(chunk)/minBytesPerSecond)*time.Second))
+	if len(chunk) > 0 {
+		_, err = c.Write(chunk)
+	}
+	if err == nil && c.Socket != nil && c.Socket.HasOverflow() {
+		err = c.Socket.Flush()
+	}
+	return err
 }
 
 // appendFrame pads the length to frameLengthBytes, so that message is encoded in place.

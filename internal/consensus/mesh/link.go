@@ -75,8 +75,9 @@ func (l *link) writeInline() (isComplete bool) {
 	c.messages, isComplete = l.takeQueue(c.messages, maxInlineBytes)
 	defer clear(c.messages)
 	for remaining := c.messages; len(remaining) > 0; {
-		var err error
-		if remaining, err = c.writeChunk(remaining); err != nil {
+		var chunk []byte
+		chunk, remaining = c.encodeChunk(remaining)
+		if _, err := c.Write(chunk); err != nil {
 			_ = c.Close() // This ends sendUntilClosed.
 			return false
 		}

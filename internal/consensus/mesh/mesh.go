@@ -3,7 +3,7 @@
 // A node dials two connections to each peer, on demand, and only sends on them:
 // one for messages that can be large, one for all others. A frame is a uvarint
 // length and a wire.Message. An empty frame is a ping, which the receiver
-// answers with one byte; a connection that stops answering is replaced.
+// answers with one byte; a connection that stops answering or accepting bytes is replaced.
 package mesh
 
 import (

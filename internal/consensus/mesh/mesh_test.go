@@ -22,7 +22,9 @@ type pipeNetwork struct {
 	handler transport.Handler
 	// refuses fails every dial, and blackholes makes the next connection discard its bytes.
 	refuses, blackholes atomic.Bool
-	lastConn            atomic.Pointer[transport.Conn]
+	// skipsHandler leaves the next accepted connection to the test.
+	skipsHandler atomic.Bool
+	lastConn     atomic.Pointer[transport.Conn]
 }
 
 func (n *pipeNetwork) Handle(_ transport.Channel, handler transport.Handler) { n.handler = handler }
@@ -36,7 +38,7 @@ func (n *pipeNetwork) Dial(_ context.Context, _ string, expected transport.Ident
 	n.lastConn.Store(accepted)
 	if n.blackholes.Swap(false) {
 		go func() { _, _ = io.Copy(io.Discard, server) }()
-	} else {
+	} else if !n.skipsHandler.Swap(false) {
 		go n.handler(context.Background(), accepted)
 	}
 	return &transport.Conn{Conn: client}, nil
@@ -95,6 +97,27 @@ func TestSilentBulkConnectionDelaysNoOtherMessageAndIsReplaced(t *testing.T) {
 		m.sendForward(2, 0)
 		require.EqualValues(t, 2, (<-m.messages).Forward.Term)
 		require.Empty(t, m.refusals)
+	})
+}
+
+func TestConnectionThatBlocksAWriteAfterAnsweringItsPingIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startMesh(t)
+		m.network.skipsHandler.Store(true)
+		m.sendForward(1, 0)
+		synctest.Wait()
+		stalled := m.network.lastConn.Load()
+		_, err := stalled.Read(make([]byte, 1024))
+		require.NoError(t, err)
+		_, err = stalled.Write([]byte{0})
+		require.NoError(t, err)
+		m.sendForward(2, 0)
+
+		time.Sleep(writeTimeout)
+		synctest.Wait()
+		require.NotSame(t, stalled, m.network.lastConn.Load())
+		m.sendForward(3, 0)
+		require.EqualValues(t, 3, (<-m.messages).Forward.Term)
 	})
 }
 
