@@ -73,8 +73,6 @@ type Config struct {
 	Logger *slog.Logger
 
 	// These fields are described in core.Config. Zero selects the default.
-	HeartbeatInterval time.Duration
-	ElectionTimeout   time.Duration
 	GracePeriod       time.Duration
 	CheckpointBytes   int64
 	CheckpointEntries int
@@ -127,7 +125,6 @@ func Load(config Config, random *rand.Rand) (*core.Core, *disk.Disk, error) {
 	}
 	return core.New(core.Config{
 		Node: config.Node, Members: config.Members, Random: random, Logger: logger,
-		HeartbeatInterval: config.HeartbeatInterval, ElectionTimeout: config.ElectionTimeout, GracePeriod: config.GracePeriod,
-		CheckpointBytes: config.CheckpointBytes, CheckpointEntries: config.CheckpointEntries,
+		GracePeriod: config.GracePeriod, CheckpointBytes: config.CheckpointBytes, CheckpointEntries: config.CheckpointEntries,
 	}, stored, machineLost), storage, nil
 }

@@ -29,6 +29,16 @@ func (n *Node) Propose(proposals ...Proposal) {
 	}
 }
 
+// CheckAdmission returns api.CodeOverloaded if Propose would now. It lets a server refuse a request before decoding it.
+func (n *Node) CheckAdmission() error {
+	n.lockForRequest(n.mutex.Lock)
+	defer n.mutex.Unlock()
+	if refusal := n.core.CheckAdmission(); refusal != nil {
+		return new(*refusal)
+	}
+	return nil
+}
+
 // ReadBarrier returns nil once this node has applied every entry that was committed before the call.
 func (n *Node) ReadBarrier(ctx context.Context) error {
 	return n.awaitFuture(ctx, api.CodeUnavailable, n.core.ReadBarrier)

@@ -21,9 +21,6 @@ type Config struct {
 	Random *rand.Rand
 	Logger *slog.Logger
 
-	HeartbeatInterval time.Duration
-	// ElectionTimeout is the silence after which a follower abandons its leader.
-	ElectionTimeout time.Duration
 	// GracePeriod is the silence after which recovery stops waiting for a peer.
 	GracePeriod time.Duration
 	// A checkpoint is due after CheckpointBytes or CheckpointEntries have been applied.
@@ -33,8 +30,6 @@ type Config struct {
 
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 125*time.Millisecond)
-	c.ElectionTimeout = max(cmp.Or(c.ElectionTimeout, 800*time.Millisecond), 3*c.HeartbeatInterval)
 	c.GracePeriod = cmp.Or(c.GracePeriod, 5*time.Second)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, DefaultCheckpointBytes)
 	c.CheckpointEntries = cmp.Or(c.CheckpointEntries, 20_000)
@@ -65,11 +60,14 @@ const (
 
 // Timeouts and intervals.
 const (
+	heartbeatInterval = 125 * time.Millisecond
+	// electionTimeout is the silence after which a follower abandons its leader.
+	electionTimeout = 800 * time.Millisecond
 	// leaderWaitTimeout is how long requests wait on a node that cannot serve them.
 	leaderWaitTimeout = 2500 * time.Millisecond
-	// queueTimeout is the age at which a proposal that is not in flight is refused.
+	// queueTimeout is the age at which a read barrier, or a proposal that is not in flight, is refused.
 	queueTimeout = 5 * time.Second
-	// requestTimeout ends a proposal in flight, a read barrier or an administrative request.
+	// requestTimeout ends a proposal in flight or an administrative request.
 	requestTimeout = 10 * time.Second
 	// retryInterval is the silence after which a message to the leader is presumed lost.
 	retryInterval = 500 * time.Millisecond

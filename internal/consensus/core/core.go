@@ -110,7 +110,7 @@ func New(config Config, stored *wire.Record, machineLost bool) *Core {
 
 // Advance begins a step. The parameter monotonic is the time since New.
 func (c *Core) Advance(monotonic time.Duration, wall time.Time) {
-	c.now += min(monotonic-c.clock.monotonic, c.computeTickInterval()+c.config.HeartbeatInterval)
+	c.now += min(monotonic-c.clock.monotonic, c.computeTickInterval()+heartbeatInterval)
 	c.clock.monotonic, c.clock.wall = monotonic, wall
 	if monotonic > c.timerDeadline {
 		c.recordSchedulingDelay(monotonic - c.timerDeadline)
@@ -154,9 +154,9 @@ func (c *Core) Flush() Output {
 // computeTickInterval halves the heartbeat rate of an idle realm, whose CPU time is all wake-ups.
 func (c *Core) computeTickInterval() time.Duration {
 	if c.canServe() && c.writer.inFlight == nil && c.log.hardState.Commit == c.log.lastIndex() && c.now-c.writer.lastAppend > idleDelay {
-		return 2 * c.config.HeartbeatInterval
+		return 2 * heartbeatInterval
 	}
-	return c.config.HeartbeatInterval
+	return heartbeatInterval
 }
 
 func (c *Core) tick() {

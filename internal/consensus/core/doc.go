@@ -7,7 +7,7 @@
 //	core.Receive(...)       // or any other inputs, or none when a timer fires
 //	output := core.Flush()  // send its messages and fail its proposals
 //
-// Two workers pull slow work when Output announces it, so that a group is
-// whatever arrived during the previous one. The disk worker calls TakeWrite and
-// FinishWrite. The state machine worker calls TakeTask and FinishTask.
+// The caller pulls slow work when Output announces it, so that a group is
+// whatever arrived during the previous one: a WAL record with TakeWrite and
+// FinishWrite, and work for the state machine with TakeTask and FinishTask.
 package core

@@ -56,14 +56,14 @@ func (c *Core) canCampaign() bool {
 // a single pause of the process is not taken for an overloaded host.
 func (c *Core) recordSchedulingDelay(delay time.Duration) {
 	e := &c.election
-	limit := min(max(2*e.schedulingDelay, c.config.HeartbeatInterval/2), c.config.ElectionTimeout)
+	limit := min(max(2*e.schedulingDelay, heartbeatInterval/2), electionTimeout)
 	e.schedulingDelay = max(e.schedulingDelay, min(delay, limit))
 }
 
 // recordLeaderContact restarts the election timeout. Scheduling delays within half a heartbeat interval are normal.
 func (c *Core) recordLeaderContact() {
-	extension := c.computeTickInterval() - c.config.HeartbeatInterval + 4*max(0, c.election.schedulingDelay-c.config.HeartbeatInterval/2)
-	c.election.deadline, c.election.voteDeadline = c.now+c.config.ElectionTimeout+extension, 0
+	extension := c.computeTickInterval() - heartbeatInterval + 4*max(0, c.election.schedulingDelay-heartbeatInterval/2)
+	c.election.deadline, c.election.voteDeadline = c.now+electionTimeout+extension, 0
 }
 
 func (c *Core) runElectionTimer() {
@@ -71,17 +71,17 @@ func (c *Core) runElectionTimer() {
 	if c.now < e.deadline {
 		return
 	}
-	e.deadline = c.now + c.config.ElectionTimeout
+	e.deadline = c.now + electionTimeout
 	switch {
 	case c.raft == nil || c.isLeader():
 	case c.leader != raft.None:
 		c.suspectLeader(c.leader)
-	case !c.canCampaign() || c.measureWriteAge() > c.config.HeartbeatInterval:
+	case !c.canCampaign() || c.measureWriteAge() > heartbeatInterval:
 		// On a stalled disk the node's own vote would not become durable.
-		e.deadline = c.now + c.config.HeartbeatInterval + c.drawDuration(c.config.HeartbeatInterval)
+		e.deadline = c.now + heartbeatInterval + c.drawDuration(heartbeatInterval)
 	default:
 		e.failureCount++
-		retryDelay := min(time.Duration(e.failureCount)*c.config.HeartbeatInterval, c.config.ElectionTimeout)
+		retryDelay := min(time.Duration(e.failureCount)*heartbeatInterval, electionTimeout)
 		e.deadline, e.votes = c.now+retryDelay+c.drawDuration(retryDelay), nil
 		_ = c.raft.Campaign() // It returns nil also when it declines.
 		c.drainRaft()
@@ -131,7 +131,7 @@ func (c *Core) drawCampaignDelay() time.Duration {
 		rank += len(c.log.membership.Members)
 	}
 	// Even the first candidate waits, so that the others have forgotten the leader too.
-	slot := c.config.ElectionTimeout / 25
+	slot := electionTimeout / 25
 	return slot/3 + time.Duration(rank)*slot + c.drawDuration(slot/4)
 }
 
@@ -151,7 +151,7 @@ func (c *Core) postponeCampaign() {
 		latency = latencies[len(latencies)-1]
 	}
 	c.election.voteDeadline = c.now + campaignWriteCount*min(latency, c.config.GracePeriod)
-	c.election.deadline = c.election.voteDeadline + c.config.ElectionTimeout/2 + c.drawDuration(c.config.ElectionTimeout/2)
+	c.election.deadline = c.election.voteDeadline + electionTimeout/2 + c.drawDuration(electionTimeout/2)
 }
 
 func canPersistVote(flags wire.Flags) bool {
@@ -168,7 +168,7 @@ func (c *Core) awaitsOtherCandidate(candidate *peer) bool {
 func (c *Core) restartElectionTimer(previous raft.StateType) {
 	c.election.votes = nil
 	if previous == raft.StateLeader {
-		c.election.deadline, c.election.failureCount = c.now+c.config.ElectionTimeout, 0
+		c.election.deadline, c.election.failureCount = c.now+electionTimeout, 0
 	}
 }
 

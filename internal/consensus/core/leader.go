@@ -68,7 +68,7 @@ func (c *Core) checkLeaderDisk() {
 	case latency < slowSyncLatency && !backlogged, l.stallWrittenBytes >= saturatedBytes:
 		l.stallDuration, l.stallWrittenBytes = 0, 0
 	case c.writer.inFlight != nil || backlogged:
-		l.stallDuration += c.config.HeartbeatInterval
+		l.stallDuration += heartbeatInterval
 	}
 	if l.stallDuration < stallTimeout && !c.writer.diskFull {
 		return
@@ -92,7 +92,7 @@ func (c *Core) startTransfer(reason string, isEligible func(*peer, tracker.Progr
 	var target *peer
 	var targetMatch uint64
 	c.visitFollowers(func(follower *peer, progress tracker.Progress) {
-		isActive := progress.State == tracker.StateReplicate && c.now-follower.lastMessage < c.config.ElectionTimeout/2
+		isActive := progress.State == tracker.StateReplicate && c.now-follower.lastMessage < electionTimeout/2
 		if isActive && !progress.IsLearner && progress.Match > targetMatch && c.isHealthy(follower.name) && isEligible(follower, progress) {
 			target, targetMatch = follower, progress.Match
 		}

@@ -21,7 +21,7 @@ func (c *Core) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: c.id,
 		// Only a leader is ticked, so ElectionTick is the period of its quorum check.
-		ElectionTick:              int(3 * c.config.ElectionTimeout / (2 * c.config.HeartbeatInterval)),
+		ElectionTick:              int(3 * electionTimeout / (2 * heartbeatInterval)),
 		HeartbeatTick:             1,
 		Storage:                   &c.log,
 		Applied:                   c.log.scannedIndex,
@@ -88,7 +88,11 @@ func (c *Core) drainRaft() {
 	}
 }
 
-// routeResponse handles a message that Raft wants delivered after its storage work.
+// routeResponse handles a message that Raft requires to be delivered after its storage work.
+//
+// A storage response only tells Raft that raft.Storage has the entries, or that their
+// membership changes are in effect, so it is delivered at once. Raft's safety depends
+// on the votes and acknowledgements, also those to this node, which wait for the WAL.
 func (c *Core) routeResponse(response *raftpb.Message) {
 	held := wire.Message{Header: c.newHeader(), Raft: response}
 	switch response.GetType() {
@@ -124,7 +128,7 @@ func (c *Core) releaseResponse(response wire.Message) {
 // isRepeatedAcknowledgement suppresses the reply to a message that only advanced the commit index.
 func (c *Core) isRepeatedAcknowledgement(receiver *peer, message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgAppResp && !message.GetReject() &&
-		receiver.lastAcknowledgement.isRepeated(message, c.now, c.config.HeartbeatInterval/2)
+		receiver.lastAcknowledgement.isRepeated(message, c.now, heartbeatInterval/2)
 }
 
 func (c *Core) sendRaft(message *raftpb.Message) {

@@ -55,7 +55,7 @@ func (c *Core) sendAppend(follower *peer, message *raftpb.Message) {
 			follower.deferredUntil = c.now + commitNoticeDelay
 		}
 		follower.deferredCommit = stamped
-	case follower.lastAppend.isRepeated(message, c.now, c.config.HeartbeatInterval/2):
+	case follower.lastAppend.isRepeated(message, c.now, heartbeatInterval/2):
 		// Raft repeats a probe after every heartbeat response, and reads cause thousands of those per second.
 	default:
 		follower.deferredCommit.Raft = nil
