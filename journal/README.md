@@ -12,7 +12,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [elections](elections.md) | How is failover fast without spurious elections? |
 | [recovery](recovery.md) | How does a node with an old, empty or damaged disk rejoin? |
 | [log-compaction](log-compaction.md) | What is a snapshot, and when is the WAL dropped? |
-| [wal](wal.md) | How is a torn tail distinguished from damage? |
+| [wal](wal.md) | How is a torn tail distinguished from damage, and what does Linux guarantee? |
 | [block-encoding](block-encoding.md) | How few bytes can an event take? |
 | [event-log-recovery](event-log-recovery.md) | How does a log reopen and repair itself? |
 | [event-id-index](event-id-index.md) | Sorted runs or Pebble for event IDs? |

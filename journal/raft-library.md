@@ -48,3 +48,21 @@ A profile of idle processes was almost all system calls and scheduler wake-ups. 
 
 The leader's process stayed near 1%; it also runs the scheduler. `BenchmarkIdleSecond` showed about 0.3% per node and
 no gain from the first change, because five nodes in one process share their wake-ups.
+
+## Review against the library
+
+The final core was read against `raft.go`, `rawnode.go`, `read_only.go` and `log_unstable.go` of v3.7.0. No mismatch was found.
+
+| Contract | How it is met |
+| --- | --- |
+| With `AsyncStorageWrites`, `Advance` is not called, and responses wait for all earlier writes. | Votes and acknowledgements, also the node's own, wait for the pending record or the one in flight. A PreVote changes no state. |
+| A storage response must not precede an append that could still overwrite its entries. | The memory log is changed in the same step. |
+| An acknowledged entry was written. | An entry of a later term may replace it before the write. That equals a delayed acknowledgement, and the later term is durable. |
+| A new leader counts its whole log as matched. | Its own vote waits for a record that follows those entries. |
+| A membership change takes effect before the applied index passes it. | `scanCommitted` precedes the apply response. Each record has the commit index with its entries. |
+| The application matches a `ReadState` to its request. | The context has the boot nonce and a sequence, and no barrier joins a group that was sent. |
+| Messages share entries with the log. | The library and `memoryLog.Entries` never overwrite a returned array, so links may encode after the step. `Propose` clones its data. |
+| A follower in `StateSnapshot` is paused until `ReportSnapshot`. | Each tick reports a failure, which repeats the offer. |
+
+The driver had one fault. A ping precedes a write, so a connection whose buffer filled between two pings had no timeout, and
+after a partition it waited for TCP's retransmission backoff. A blocked write now has a deadline. The simulation has no sockets.
