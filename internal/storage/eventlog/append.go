@@ -197,8 +197,7 @@ func (l *Log) writeBlocks(t *transaction) error {
 			err = l.retainSegment(Range{next.activeStart(), t.extents[len(t.extents)-1].Last})
 		}
 		if err != nil {
-			// Open must not find a block of a refused append.
-			return cmp.Or(l.recordFailure(file.Truncate(next.activeBytes)), err)
+			return cmp.Or(l.undoWrite(file, next.activeBytes), err)
 		}
 		return nil
 	})

@@ -75,7 +75,7 @@ func (l *Log) recoverState() error {
 			l.damage.add(recovered.findSegment(start))
 		}
 	}
-	if err := l.shortenFile(l.formatTailPath(), int64(tailBytes)); err != nil {
+	if err := l.shortenIfExists(l.formatTailPath(), int64(tailBytes)); err != nil {
 		return err
 	}
 	if err := l.rewriteFile(l.formatTailPath(), 0, int64(tailBytes)); err != nil {

@@ -85,15 +85,11 @@ func (l *Log) syncCurrentState() error {
 	if err != nil || current.end.Position == l.synced.end && !l.synced.isUncertain {
 		return err
 	}
-	for position := l.synced.sealedEnd + 1; position <= current.sealedEnd(); {
-		segment := current.findSegment(position)
-		if err := l.syncSegment(segment); err != nil {
-			return err
-		}
-		position = segment.Last + 1
+	if err := l.syncChangedSegments(current); err != nil {
+		return err
 	}
 	l.unsynced.releaseUpTo(current.sealedEnd())
-	// A concurrent retainSegment may have consumed the error of a writeback.
+	// A concurrent retainSegment or undoWrite may have consumed the error of a writeback.
 	if err := l.CheckWritable(); err != nil {
 		return err
 	}
@@ -105,14 +101,32 @@ func (l *Log) syncCurrentState() error {
 	})
 }
 
+func (l *Log) syncChangedSegments(current *state) error {
+	if l.synced.isUncertain && l.synced.sealedEnd == current.sealedEnd() {
+		// The previous process may have shortened the active segment without an fsync.
+		// After a power loss, the removed blocks would return and replace the tail.
+		return l.syncSegment(current.findSegment(current.activeStart()))
+	}
+	for position := l.synced.sealedEnd + 1; position <= current.sealedEnd(); {
+		segment := current.findSegment(position)
+		if err := l.syncSegment(segment); err != nil {
+			return err
+		}
+		position = segment.Last + 1
+	}
+	return nil
+}
+
+// syncSegment treats a missing file like a deletion just after the fsync. An empty segment needs no file.
 func (l *Log) syncSegment(segment Range) error {
 	err := l.useExistingFile(l.formatSegmentPath(segment.First), func(file vfs.File) error { return l.recordFailure(file.Sync()) })
-	if errors.Is(err, fs.ErrNotExist) {
-		// Equivalent to a deletion just after the fsync.
-		l.damage.add(segment)
-		return nil
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return err
+	if segment.First <= segment.Last {
+		l.damage.add(segment)
+	}
+	return nil
 }
 
 func (l *Log) syncDirectory() error {

@@ -96,7 +96,7 @@ func (l *Log) removeExcess(kept *state) error {
 	if err := l.eraseEnclosedBlocks(kept); err != nil {
 		return err
 	}
-	return l.shortenFile(l.formatSegmentPath(kept.activeStart()), kept.activeBytes)
+	return l.shortenIfExists(l.formatSegmentPath(kept.activeStart()), kept.activeBytes)
 }
 
 // eraseEnclosedBlocks invalidates the removed blocks that shortening the active
@@ -128,19 +128,21 @@ func (l *Log) eraseEnclosedBlocks(kept *state) error {
 	return nil
 }
 
-// shortenFile durably limits the file at path, if it exists, to maxBytes.
-func (l *Log) shortenFile(path string, maxBytes int64) error {
-	err := l.useExistingFile(path, func(file vfs.File) error {
-		if size, err := file.Size(); err != nil || size <= maxBytes {
-			return err
-		}
-		if err := file.Truncate(maxBytes); err != nil {
-			return err
-		}
-		return file.Sync()
-	})
+func (l *Log) shortenIfExists(path string, maxBytes int64) error {
+	err := l.useExistingFile(path, func(file vfs.File) error { return shortenFile(file, maxBytes) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
+}
+
+// shortenFile durably removes the bytes of file beyond maxBytes.
+func shortenFile(file vfs.File, maxBytes int64) error {
+	if size, err := file.Size(); err != nil || size <= maxBytes {
+		return err
+	}
+	if err := file.Truncate(maxBytes); err != nil {
+		return err
+	}
+	return file.Sync()
 }

@@ -16,6 +16,7 @@ const maxUnsyncedSegments = 32
 // Linux records a failed writeback in the inode, and may evict an inode that no
 // process has open. An fsync on a later descriptor would then report success.
 type unsyncedSegments struct {
+	// mutex is also held from an fsync by the writer until its failure is recorded, so that Sync cannot miss it.
 	mutex sync.Mutex
 	// segments is in order of position.
 	segments []unsyncedSegment
@@ -47,6 +48,14 @@ func (l *Log) retainSegment(segment Range) error {
 		u.segments = append(u.segments, unsyncedSegment{segment, file})
 	}
 	return err
+}
+
+// undoWrite durably removes what a failed write at offset has added to a segment.
+// Open would otherwise accept a whole block among those bytes, in place of the synced tail.
+func (l *Log) undoWrite(segment vfs.File, offset int64) error {
+	l.unsynced.mutex.Lock()
+	defer l.unsynced.mutex.Unlock()
+	return l.recordFailure(shortenFile(segment, offset))
 }
 
 // releaseUpTo closes the segments that have no write above position.
