@@ -10,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/vfs"
 )
 
@@ -80,7 +81,7 @@ func exerciseRun(t *testing.T, x *Index, r *run) {
 			}))
 		}
 	}
-	merged, err := x.createRun(r.extent, mergeInputs{r})
+	merged, err := x.createRun(r.first, event.Mark{Position: r.last}, mergeInputs{r})
 	if checkResult(nil, err); err == nil {
 		merged.remove()
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/vfs"
 )
 
@@ -158,7 +159,7 @@ func TestRunBeyondEventLimitOpensWithoutIDFilter(t *testing.T) {
 	appendIDs(x, 2000)
 	// The extent alone selects the layout, so the run need not have all its events.
 	source.end = maxRunEvents + 1
-	created, err := x.createRun(extent{1, source.end}, x.spans[0].(*memtable))
+	created, err := x.createRun(1, event.Mark{Position: source.end}, x.spans[0].(*memtable))
 	require.NoError(t, err)
 	created.release()
 	x.Close()

@@ -83,10 +83,19 @@ func (x *Index) flushAnyMemtable() (bool, error) {
 
 // replaceWithRun writes content, which is that of the immutable spans previous, to a run that replaces them.
 func (x *Index) replaceWithRun(previous []span, content runContent) error {
-	created, err := x.createRun(extent{first: previous[0].bounds().first, last: findEnd(previous)}, content)
+	lastSpan := previous[len(previous)-1]
+	end, err := x.source.MarkAt(findEnd(previous))
+	if !x.hasSpan(lastSpan) {
+		// After a truncation, end may be the mark of other events, and Open would accept a run that has it.
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	created, err := x.createRun(previous[0].bounds().first, end, content)
 	if err == nil {
 		x.replaceSpans(previous, created)
-	} else if x.hasSpan(previous[len(previous)-1]) {
+	} else if x.hasSpan(lastSpan) {
 		return x.discardDamagedRun(err)
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/vfs"
 )
 
@@ -176,17 +177,14 @@ func (x *Index) writeRunFile(file vfs.File, r *run, content runContent) error {
 	return file.Sync()
 }
 
-// createRun durably writes a run for bounds. After a failure it leaves no file, so it can be retried.
-func (x *Index) createRun(bounds extent, content runContent) (*run, error) {
-	mark, err := x.source.MarkAt(bounds.last)
-	if err != nil {
-		return nil, err
-	}
+// createRun durably writes a run from first to end. After a failure it leaves no file, so it can be retried.
+func (x *Index) createRun(first api.Position, end event.Mark, content runContent) (*run, error) {
+	bounds := extent{first: first, last: end.Position}
 	if err := x.fs.MkdirAll(x.directory); err != nil {
 		return nil, err
 	}
 	r := x.newRun(runName{extent: bounds, sequence: x.lastSequence.Add(1)}.String())
-	r.extent, r.chainHash = bounds, mark.Hash
+	r.extent, r.chainHash = bounds, end.Hash
 	temporaryPath := r.path + temporarySuffix
 	file, err := x.fs.Create(temporaryPath)
 	if err != nil {
