@@ -38,6 +38,9 @@ type Head = index.Head
 // indexes. Lookups and reads are safe for concurrent use. One that meets a
 // damaged index file rebuilds it first. An error that wraps codec.ErrCorrupt
 // means that a block of the event log awaits repair.
+//
+// The index may end before the log, but never after it: an event is appended to
+// the log first, and removed from the index first.
 type Log struct {
 	*eventlog.Log
 	index           *index.Index

@@ -55,11 +55,7 @@ func (s *Store) checkMembersEmpty(ctx context.Context) error {
 
 // unstageOnceFounded removes stagedMarker when the realm is founded, by whichever node.
 func (s *Store) unstageOnceFounded(ctx context.Context) error {
-	for {
-		changed := s.consensus.Changed()
-		if s.consensus.Status().RealmID != "" {
-			break
-		}
+	for changed := s.consensus.Changed(); s.consensus.Status().RealmID == ""; changed = s.consensus.Changed() {
 		select {
 		case <-changed:
 		case <-ctx.Done():

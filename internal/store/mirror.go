@@ -9,7 +9,6 @@ import (
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/storage/eventlog"
-	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/transfer"
 )
 
@@ -58,13 +57,6 @@ func (s *Store) CommitWatermarks(ctx context.Context, watermarks []Watermark) er
 	return s.commit(ctx, command)
 }
 
-// CommitFork stops the mirror of origin, which conflicts with a source of
-// lineage remote. It has no effect if generation is no longer current.
-func (s *Store) CommitFork(ctx context.Context, origin string, generation uint64, description string, remote Lineage) error {
-	description += "; `realmlog fork resolve " + origin + "` keeps both histories"
-	return s.commit(ctx, machine.EncodeFork(origin, generation, description, remote))
-}
-
 // Source returns the readable prefix of realm, own or mirrored, for transfer to
 // another realm. It stops growing when a fork of realm is resolved.
 func (s *Store) Source(realm string) (transfer.Source, error) {
@@ -87,7 +79,7 @@ func (s *Store) Source(realm string) (transfer.Source, error) {
 	}}, nil
 }
 
-// runMirrorMonitors runs monitorHistory for each history.
+// runMirrorMonitors runs a historyMonitor for each history.
 func (s *Store) runMirrorMonitors(ctx context.Context) error {
 	var monitors sync.WaitGroup
 	defer monitors.Wait()

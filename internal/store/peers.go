@@ -1,9 +1,7 @@
 package store
 
 import (
-	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,84 +17,8 @@ import (
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
-const (
-	// probeChannel carries one probeRequest and its probeResponse.
-	probeChannel  transport.Channel = "store.probe"
-	probeVersion                    = 1
-	maxProbeBytes                   = 1024
-	probeTimeout                    = 2 * time.Second
-	// stallTimeout ends a transfer without progress, so that another peer is tried.
-	stallTimeout = 10 * time.Second
-)
-
-// probeRequest asks for the mark of a log at position, or at its end if that is lower.
-type probeRequest struct {
-	logName  string
-	position api.Position
-}
-
-type probeResponse struct {
-	mark event.Mark
-	// isConfirmed is true if the node's own log and merge log are known to be committed.
-	isConfirmed bool
-	// isStaged is true if the node's logs are the remains of an unfinished restore.
-	isStaged bool
-}
-
-func (r probeRequest) encode() []byte {
-	return binary.AppendUvarint(codec.AppendBytes(nil, r.logName), uint64(r.position))
-}
-
-func decodeProbeRequest(reader *codec.Reader) probeRequest {
-	return probeRequest{logName: reader.Text(), position: api.Position(reader.Uvarint())}
-}
-
-func (r probeResponse) encode() []byte {
-	return codec.AppendBool(codec.AppendBool(event.AppendMark(nil, r.mark), r.isConfirmed), r.isStaged)
-}
-
-func decodeProbeResponse(reader *codec.Reader) probeResponse {
-	return probeResponse{mark: event.ReadMark(reader), isConfirmed: reader.Bool(), isStaged: reader.Bool()}
-}
-
-func frameProbeMessage(payload []byte) []byte {
-	return codec.AppendBytes(nil, codec.EncodeEnvelope(probeVersion, payload))
-}
-
-func readProbeMessage[T any](input *bufio.Reader, decode func(*codec.Reader) T) (message T, err error) {
-	frame, err := codec.ReadFrame(input, nil, maxProbeBytes)
-	if err != nil {
-		return message, err
-	}
-	payload, err := codec.DecodeEnvelope(frame, probeVersion)
-	if err != nil {
-		return message, err
-	}
-	reader := codec.NewReader(payload)
-	return decode(reader), reader.Finish()
-}
-
-// serveProbe closes the connection without an answer if the log or the mark cannot be read.
-func (s *Store) serveProbe(_ context.Context, conn *transport.Conn) {
-	_ = conn.SetDeadline(time.Now().Add(probeTimeout))
-	request, err := readProbeMessage(bufio.NewReader(conn), decodeProbeRequest)
-	if err != nil {
-		return
-	}
-	if response, err := s.answerProbe(request); err == nil {
-		_, _ = conn.Write(frameProbeMessage(response.encode()))
-	}
-}
-
-func (s *Store) answerProbe(request probeRequest) (probeResponse, error) {
-	status := s.consensus.Status()
-	response := probeResponse{isConfirmed: status.Confirmed && !status.Damaged, isStaged: s.isStaged()}
-	log, err := s.machine.FindLog(request.logName)
-	if err == nil {
-		response.mark, err = log.MarkAt(min(request.position, log.End()))
-	}
-	return response, err
-}
+// stallTimeout ends a transfer without progress, so that another peer is tried.
+const stallTimeout = 10 * time.Second
 
 func (s *Store) serveTransfer(ctx context.Context, conn *transport.Conn) {
 	err := transfer.Serve(ctx, conn, func(name string) (transfer.Source, error) {
@@ -133,19 +55,6 @@ func (s *Store) dialPeer(ctx context.Context, peer api.Member, channel transport
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	return s.config.Network.Dial(ctx, peer.PeerAddress, transport.Identity{Realm: s.config.Realm, Node: peer.Name}, channel)
-}
-
-func (s *Store) probePeer(ctx context.Context, peer api.Member, request probeRequest) (probeResponse, error) {
-	conn, err := s.dialPeer(ctx, peer, probeChannel)
-	if err != nil {
-		return probeResponse{}, err
-	}
-	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(probeTimeout))
-	if _, err := conn.Write(frameProbeMessage(request.encode())); err != nil {
-		return probeResponse{}, err
-	}
-	return readProbeMessage(bufio.NewReader(conn), decodeProbeResponse)
 }
 
 // transferFunc runs one transfer over conn and calls reportProgress as it advances.

@@ -36,9 +36,6 @@ func (s *Store) Status() api.Status {
 	return status
 }
 
-// MirrorsWhole reports whether this node holds every mirrored event up to the current watermarks.
-func (s *Store) MirrorsWhole() bool { return s.machine.View().CheckMirrorsWhole() == nil }
-
 // RepairedRanges returns the count of damaged ranges that this process has repaired from peers.
 func (s *Store) RepairedRanges() uint64 { return s.repairedRanges.Load() }
 

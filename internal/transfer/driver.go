@@ -74,10 +74,7 @@ func (d *senderDriver) readInput() error {
 		d.mutex.Lock()
 		d.sender.Receive(buffer[:count])
 		d.mutex.Unlock()
-		select {
-		case d.received <- struct{}{}:
-		default:
-		}
+		notify.Signal(d.received)
 	}
 }
 

@@ -16,7 +16,7 @@ type transaction struct {
 	// encoded has the new sealed blocks, and extents their offsets within it.
 	encoded []byte
 	extents []extent
-	// lastSealed is cached on commit, because live readers are still reading it.
+	// lastSealed has the blocks to cache once they are written, because live readers still need them.
 	lastSealed []*Block
 }
 

@@ -3,24 +3,11 @@ package eventlog
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/kolvana/realmlog/internal/codec"
 )
-
-// pool is a typed sync.Pool. All codec state is pooled, so an idle log or transfer holds none.
-type pool[T any] struct{ values sync.Pool }
-
-func (p *pool[T]) get() *T {
-	if value, ok := p.values.Get().(*T); ok {
-		return value
-	}
-	return new(T)
-}
-
-func (p *pool[T]) put(value *T) { p.values.Put(value) }
 
 // minCompressibleBytes is the size below which a zstd frame rarely saves its own overhead.
 const minCompressibleBytes = 96

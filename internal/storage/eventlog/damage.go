@@ -1,68 +1,13 @@
 package eventlog
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
-	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/codec"
-	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/vfs"
 )
-
-// rangeSet is a set of positions that is safe for concurrent use.
-type rangeSet struct {
-	mutex sync.Mutex
-	// ranges are sorted, and neither overlap nor touch.
-	ranges []Range
-}
-
-func (s *rangeSet) add(ranges ...Range) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	all := slices.Concat(s.ranges, ranges)
-	slices.SortFunc(all, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
-	s.ranges = nil
-	for _, next := range all {
-		if last := len(s.ranges) - 1; last >= 0 && next.First <= s.ranges[last].Last+1 {
-			s.ranges[last].Last = max(s.ranges[last].Last, next.Last)
-		} else {
-			s.ranges = append(s.ranges, next)
-		}
-	}
-}
-
-func (s *rangeSet) remove(removed Range) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var kept []Range
-	for _, existing := range s.ranges {
-		if existing.First < removed.First {
-			kept = append(kept, Range{existing.First, min(existing.Last, removed.First-1)})
-		}
-		if existing.Last > removed.Last {
-			kept = append(kept, Range{max(existing.First, removed.Last+1), existing.Last})
-		}
-	}
-	s.ranges = kept
-}
-
-func (s *rangeSet) listRanges() []Range {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Clone(s.ranges)
-}
-
-func (s *rangeSet) findOverlap(target Range) (Range, bool) {
-	ranges := s.listRanges()
-	if index := slices.IndexFunc(ranges, target.overlaps); index >= 0 {
-		return ranges[index], true
-	}
-	return Range{}, false
-}
 
 // Damaged returns the sorted ranges of whole blocks that Open, a read or Scrub
 // found unreadable and that have not been repaired.
@@ -79,108 +24,53 @@ func (l *Log) recordDamage(positions Range, err error) error {
 	return fmt.Errorf("event log %s, positions %v: %w", l.directory, positions, err)
 }
 
-// Scrub verifies the checksums of about maxBytes of stored blocks, starting with
-// the one that holds position from (0 means 1). It returns the position for the
-// next call, or 0 at the end of the log, where it also rewrites a damaged tail
-// file. Damage is not an error: it is reported by Damaged.
-func (l *Log) Scrub(from api.Position, maxBytes int) (next api.Position, err error) {
-	for next = max(1, from); next <= l.SealedEnd(); {
-		var byteCount int
-		if next, byteCount, err = l.scrubAdjacent(next, maxBytes); err != nil {
-			return from, err
-		}
-		if maxBytes -= byteCount; maxBytes <= 0 && next <= l.SealedEnd() {
-			return next, nil
-		}
-	}
-	return 0, l.scrubTailFile()
-}
-
-func (l *Log) scrubAdjacent(from api.Position, maxBytes int) (next api.Position, byteCount int, err error) {
-	const maxReadBytes = 256 << 10
-	l.layoutMutex.RLock()
-	defer l.layoutMutex.RUnlock()
-	current := l.state.Load()
-	if from > current.sealedEnd() {
-		return from, 0, nil
-	}
-	extents, err := l.locateBlocks(current, from)
-	if next = from; err == nil {
-		buffer := readBuffers.get()
-		defer readBuffers.put(buffer)
-		var last Header
-		*buffer, last, err = l.readExtents(current, (*buffer)[:0], extents.selectAdjacent(current.sealedEnd(), min(maxBytes, maxReadBytes)))
-		next, byteCount = max(from, last.End.Position+1), max(len(*buffer), int(extents[0].length))
-	}
-	if !errors.Is(err, codec.ErrCorrupt) {
-		return next, byteCount, err
-	}
-	return l.skipDamage(next), byteCount, nil
-}
-
-// VerifyChain is a thorough Scrub of the whole log: it decompresses each sealed
-// block, recomputes its chain hash and checks its link to the preceding block.
-// Damage is not an error: it is reported by Damaged.
-func (l *Log) VerifyChain(ctx context.Context) error {
-	var previous event.Mark
-	for position := api.Position(1); position <= l.SealedEnd() && ctx.Err() == nil; {
-		switch end, err := l.verifyBlock(position, previous); {
-		case err == nil:
-			previous, position = end, end.Position+1
-		case errors.Is(err, codec.ErrCorrupt):
-			position = l.skipDamage(position)
-		default:
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-// verifyBlock verifies the block that starts at position, and its link to previous if they are adjacent.
-func (l *Log) verifyBlock(position api.Position, previous event.Mark) (end event.Mark, err error) {
-	l.layoutMutex.RLock()
-	defer l.layoutMutex.RUnlock()
-	current := l.state.Load()
-	if position > current.sealedEnd() {
-		return current.sealedMark(), nil
-	}
-	extents, err := l.locateBlocks(current, position)
-	if err != nil {
-		return end, err
-	}
-	err = l.useHeader(current, extents[0], func(header Header) error {
-		if end = header.End; previous.Position == header.Previous.Position && previous != header.Previous {
-			return l.recordDamage(header.Range(), fmt.Errorf("%w: block follows %v, expected %v", codec.ErrCorrupt, header.Previous, previous))
-		}
-		return l.recordDamage(header.Range(), header.verifySealed(header.Previous))
-	})
-	return end, err
-}
-
-// skipDamage returns the first position at or after position that is not known to be damaged.
-func (l *Log) skipDamage(position api.Position) api.Position {
-	if damaged, found := l.damage.findOverlap(Range{position, position}); found {
-		return damaged.Last + 1
-	}
-	return position
-}
-
-// scrubTailFile rewrites the tail file from memory if it has lost synced records.
-func (l *Log) scrubTailFile() error {
+// ConfirmDamage reads each range of Damaged that overlaps positions again, and
+// returns the parts that are lost. The intact parts are removed from Damaged.
+//
+// A single EIO adds a block to Damaged. That justifies a repair, but a caller
+// may truncate only at a confirmed range. A disk that fails as a whole confirms
+// nothing and returns an error: see vfs.SalvageFile.
+func (l *Log) ConfirmDamage(positions Range) ([]Range, error) {
+	// This excludes truncations and repairs.
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	data, err := salvageAndReplace(l.fs, l.formatTailPath())
-	if err != nil {
-		// A replacement may have failed after its rename.
-		l.isDirectoryDirty.Store(true)
+	// Concurrent reads may add unconfirmed ranges to l.damage, so the result is a separate set.
+	var confirmed rangeSet
+	for _, suspected := range l.Damaged() {
+		if !suspected.overlaps(positions) {
+			continue
+		}
+		intactBlocks, err := l.findIntactBlocks(suspected)
+		if err != nil {
+			return nil, err
+		}
+		confirmed.add(suspected)
+		for _, intact := range intactBlocks {
+			confirmed.remove(intact)
+			l.damage.remove(intact)
+			l.changed.Broadcast()
+		}
 	}
-	if err != nil && !isDataLoss(err) {
-		return err
+	return confirmed.listRanges(), nil
+}
+
+// findIntactBlocks returns the blocks in suspected that are indexed and pass the checks of RepairBlock.
+func (l *Log) findIntactBlocks(suspected Range) (intactBlocks []Range, _ error) {
+	current := l.state.Load()
+	for position := suspected.First; position <= min(suspected.Last, current.sealedEnd()); {
+		segment := current.findSegment(position)
+		blocks, scanErr := l.scanSegment(segment, vfs.SalvageFile)
+		index, indexErr := l.loadIndex(current, segment)
+		if err := errors.Join(scanErr, indexErr); err != nil {
+			return nil, err
+		}
+		for _, block := range blocks {
+			if header := block.header; header.Range().overlaps(suspected) && slices.Contains(index, block.toExtent()) &&
+				header.verifySealed(header.Previous) == nil && !errors.Is(l.checkNeighbors(header), ErrChainMismatch) {
+				intactBlocks = append(intactBlocks, header.Range())
+			}
+		}
+		position = segment.Last + 1
 	}
-	_, validBytes, err := decodeTailFile(data)
-	if err != nil || int64(validBytes) >= l.synced.tailBytes {
-		return err
-	}
-	l.synced.tailBytes, l.synced.isUncertain = 0, true
-	return l.syncCurrentState()
+	return intactBlocks, nil
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/timeslice"
@@ -140,10 +139,3 @@ func (h Header) verifySealed(known event.Mark) error {
 	}
 	return checkChain(block.slicePrefix(known.Position).computeMark(), known)
 }
-
-// Range is an inclusive range of positions.
-type Range struct{ First, Last api.Position }
-
-func (r Range) String() string { return fmt.Sprintf("%d-%d", r.First, r.Last) }
-
-func (r Range) overlaps(other Range) bool { return r.First <= other.Last && other.First <= r.Last }

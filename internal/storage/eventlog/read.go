@@ -173,7 +173,7 @@ func (l *Log) readExtents(current *state, buffer []byte, extents segmentIndex) (
 		data = buffer[len(buffer) : len(buffer)+count]
 		return err
 	})
-	if err != nil && !isDataLoss(err) {
+	if err != nil && !vfs.IsDataLoss(err) {
 		return buffer, last, err
 	}
 	for _, block := range extents {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 	"sort"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/codec"
@@ -152,11 +150,6 @@ func parseSegmentStarts(name string) (starts []api.Position) {
 		starts = append(starts, api.Position(start))
 	}
 	return starts
-}
-
-// isDataLoss distinguishes a read error that a repair can fix from one such as a lack of file descriptors.
-func isDataLoss(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
 }
 
 func (l *Log) scanSegment(segment Range, readFile func(vfs.FS, string) ([]byte, error)) ([]scannedBlock, error) {

@@ -61,8 +61,8 @@ type Options struct {
 // Queries run on a snapshot of the list without holding mutex. One that fails
 // because a merge has deleted its run starts again.
 //
-// Append, CatchUp and Truncate must not run concurrently with each other. All
-// other methods are safe for concurrent use.
+// Append, CatchUp, CatchUpTo and Truncate must not run concurrently with each
+// other. All other methods are safe for concurrent use.
 type Index struct {
 	fs        vfs.FS
 	directory string

@@ -167,7 +167,7 @@ func (x *Index) rebuildAnyGap() (bool, error) {
 	return processAny(listSpans(x, func(*gap) bool { return true }), x.rebuildGap)
 }
 
-// rebuildGap replaces the start of missing with a memtable. It requires rebuildMutex.
+// rebuildGap replaces the start of missing with a memtable, or with the run that it names. It requires rebuildMutex.
 func (x *Index) rebuildGap(missing *gap) error {
 	if !x.hasSpan(missing) {
 		return nil

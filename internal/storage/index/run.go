@@ -1,12 +1,8 @@
 package index
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/vfs"
@@ -40,7 +36,7 @@ func (r *run) wrapError(err error) error {
 
 // markDamage wraps in codec.ErrCorrupt the errors that mean that a file's content is lost.
 func markDamage(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if vfs.IsDataLoss(err) {
 		return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
 	}
 	return err

@@ -101,7 +101,7 @@ func (x *Index) hasSpan(candidate span) bool { return slices.Contains(x.snapshot
 
 // replaceSpans substitutes replacements for the adjacent spans previous, which
 // cover the same positions, unless one of those has been removed meanwhile. It
-// deletes the runs of the side that is not in the index afterwards.
+// deletes the runs of the side that is not in the index afterwards, and evicts the filters that then exceed the budget.
 func (x *Index) replaceSpans(previous []span, replacements ...span) {
 	unused := replacements
 	x.mutex.Lock()

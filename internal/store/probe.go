@@ -1,0 +1,103 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/transport"
+)
+
+const (
+	// probeChannel carries one probeRequest and its probeResponse.
+	probeChannel  transport.Channel = "store.probe"
+	probeVersion                    = 1
+	maxProbeBytes                   = 1024
+	probeTimeout                    = 2 * time.Second
+)
+
+// probeRequest asks for the mark of a log at position, or at its end if that is lower.
+type probeRequest struct {
+	logName  string
+	position api.Position
+}
+
+type probeResponse struct {
+	mark event.Mark
+	// isConfirmed is true if the node's own log and merge log are known to be committed.
+	isConfirmed bool
+	// isStaged is true if the node's logs are the remains of an unfinished restore.
+	isStaged bool
+}
+
+func (r probeRequest) encode() []byte {
+	return binary.AppendUvarint(codec.AppendBytes(nil, r.logName), uint64(r.position))
+}
+
+func decodeProbeRequest(reader *codec.Reader) probeRequest {
+	return probeRequest{logName: reader.Text(), position: api.Position(reader.Uvarint())}
+}
+
+func (r probeResponse) encode() []byte {
+	return codec.AppendBool(codec.AppendBool(event.AppendMark(nil, r.mark), r.isConfirmed), r.isStaged)
+}
+
+func decodeProbeResponse(reader *codec.Reader) probeResponse {
+	return probeResponse{mark: event.ReadMark(reader), isConfirmed: reader.Bool(), isStaged: reader.Bool()}
+}
+
+func frameProbeMessage(payload []byte) []byte {
+	return codec.AppendBytes(nil, codec.EncodeEnvelope(probeVersion, payload))
+}
+
+func readProbeMessage[T any](input *bufio.Reader, decode func(*codec.Reader) T) (message T, err error) {
+	frame, err := codec.ReadFrame(input, nil, maxProbeBytes)
+	if err != nil {
+		return message, err
+	}
+	payload, err := codec.DecodeEnvelope(frame, probeVersion)
+	if err != nil {
+		return message, err
+	}
+	reader := codec.NewReader(payload)
+	return decode(reader), reader.Finish()
+}
+
+// serveProbe closes the connection without an answer if the log or the mark cannot be read.
+func (s *Store) serveProbe(_ context.Context, conn *transport.Conn) {
+	_ = conn.SetDeadline(time.Now().Add(probeTimeout))
+	request, err := readProbeMessage(bufio.NewReader(conn), decodeProbeRequest)
+	if err != nil {
+		return
+	}
+	if response, err := s.answerProbe(request); err == nil {
+		_, _ = conn.Write(frameProbeMessage(response.encode()))
+	}
+}
+
+func (s *Store) answerProbe(request probeRequest) (probeResponse, error) {
+	status := s.consensus.Status()
+	response := probeResponse{isConfirmed: status.Confirmed && !status.Damaged, isStaged: s.isStaged()}
+	log, err := s.machine.FindLog(request.logName)
+	if err == nil {
+		response.mark, err = log.MarkAt(min(request.position, log.End()))
+	}
+	return response, err
+}
+
+func (s *Store) probePeer(ctx context.Context, peer api.Member, request probeRequest) (probeResponse, error) {
+	conn, err := s.dialPeer(ctx, peer, probeChannel)
+	if err != nil {
+		return probeResponse{}, err
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(probeTimeout))
+	if _, err := conn.Write(frameProbeMessage(request.encode())); err != nil {
+		return probeResponse{}, err
+	}
+	return readProbeMessage(bufio.NewReader(conn), decodeProbeResponse)
+}
