@@ -2,6 +2,8 @@ package storage
 
 import (
 	"context"
+	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,30 +18,36 @@ import (
 
 func hashWithCollisions(stream, id string) uint64 { return index.HashID(stream, id) >> 62 << 62 }
 
-// FuzzLogMatchesModel runs a random sequence of operations. The low bits of
-// seed select the memtable size, hash collisions and tiny caches.
-func FuzzLogMatchesModel(f *testing.F) {
-	for seed := range uint64(16) {
-		f.Add(seed)
-	}
-	f.Fuzz(func(t *testing.T, seed uint64) {
-		t.Parallel()
-		subject := newFixture(t, seed, []int{1, 7, 100, 1000}[seed&3], func(f *fixture) {
-			if seed&4 != 0 {
-				f.options.hashID = hashWithCollisions
-			}
-			if seed&8 != 0 {
-				options := &f.resourceOptions.Index
-				options.HeadCacheBytes, options.PageCacheBytes, options.MaxOpenFiles, options.MemtableBytes = 1024, 8192, 2, 30_000
-				options.FilterBytes = 500
-			}
+var modelSeedCount = flag.Uint64("seeds", 16, "count of seeds in TestLogMatchesModel")
+
+// This is not a fuzz target, because a seed takes up to a second of CPU time, and the
+// fuzzing engine reports an input as failing after 10 s of elapsed time.
+func TestLogMatchesModel(t *testing.T) {
+	for seed := range *modelSeedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			checkRandomOperations(t, seed)
 		})
-		for range 40 {
-			subject.runRandomOperation()
-			subject.checkQueries(2)
+	}
+}
+
+// checkRandomOperations selects the memtable size, hash collisions and tiny caches by the low bits of seed.
+func checkRandomOperations(t *testing.T, seed uint64) {
+	subject := newFixture(t, seed, []int{1, 7, 100, 1000}[seed&3], func(f *fixture) {
+		if seed&4 != 0 {
+			f.options.hashID = hashWithCollisions
 		}
-		require.NoError(t, subject.log.Close())
+		if seed&8 != 0 {
+			options := &f.resourceOptions.Index
+			options.HeadCacheBytes, options.PageCacheBytes, options.MaxOpenFiles, options.MemtableBytes = 1024, 8192, 2, 30_000
+			options.FilterBytes = 500
+		}
 	})
+	for range 40 {
+		subject.runRandomOperation()
+		subject.checkQueries(2)
+	}
+	require.NoError(t, subject.log.Close())
 }
 
 func (f *fixture) runRandomOperation() {
