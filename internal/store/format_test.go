@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -18,7 +19,7 @@ import (
 	"github.com/kolvana/realmlog/internal/vfs"
 )
 
-var newFixturePath = flag.String("new-fixture", "", "zip file in which to store a realm in the current formats")
+var newFixturePath = flag.String("new-fixture", "", "zip file in which to store a realm in the current formats; its backup is stored next to it")
 
 const replayFileName = "replay.txt"
 
@@ -49,7 +50,25 @@ func TestStoredRealmOfEveryFormatVersionOpensWithAllEvents(t *testing.T) {
 			require.True(t, node.appendEvent("hq/first", "first").Duplicate)
 		}
 		require.EqualValues(t, 1, realm.nodes[0].appendEvent("hq/first", "second").LastVersion)
+		requireBackupRestores(t, formatBackupPath(fixturePath), string(expected))
 	}
+}
+
+// formatBackupPath returns the path of the full backup of the realm in fixturePath.
+func formatBackupPath(fixturePath string) string {
+	return strings.TrimSuffix(fixturePath, ".zip") + ".backup"
+}
+
+func requireBackupRestores(t *testing.T, backupPath, expectedReplay string) {
+	data, err := os.ReadFile(backupPath)
+	require.NoError(t, err)
+	node := startEmptyRealm(t, nil).nodes[0]
+	incarnation, err := node.restoreBackup(data)
+	require.NoError(t, err, backupPath)
+	lines := slices.Collect(strings.Lines(string(formatMergedReplay(node))))
+	require.Equal(t, expectedReplay, strings.Join(lines[:len(lines)-1], ""), backupPath)
+	require.Contains(t, lines[len(lines)-1], incarnation.ID)
+	require.True(t, node.appendEvent("hq/first", "first").Duplicate)
 }
 
 func formatMergedReplay(node *testNode) (text []byte) {
@@ -73,17 +92,22 @@ func extractDisk(t *testing.T, fixture *zip.Reader, nodeName string) *vfs.Memory
 	return disk
 }
 
-// writeFixture stores sealed blocks, a mirror, a checkpoint and WAL entries after it.
+// writeFixture stores sealed blocks, a mirror, the cursors of a restore, a checkpoint and WAL entries after it.
 func writeFixture(t *testing.T, fixturePath string) {
 	realm, site := startRealm(t, useFrequentCheckpoints), machinetest.NewRealm(t, "site", 700)
 	writer := realm.nodes[0]
 	writer.appendEvent("hq/first", "first")
+	mirrorOrigin(site, writer)
+	realm = startEmptyRealm(t, useFrequentCheckpoints)
+	_, err := realm.nodes[0].restoreBackup(writer.takeBackup(api.BackupRequest{}))
+	require.NoError(t, err)
 	for _, node := range realm.nodes {
 		node.receiveMirror(site)
 	}
-	require.NoError(t, writer.CommitWatermarks(t.Context(), []Watermark{site.NewWatermark(Origin{}, site.View().Position())}))
+	writer = realm.nodes[0]
 	writer.appendBatches("batch", 13)
 	realm.waitUntilEqual()
+	backupData := writer.takeBackup(api.BackupRequest{})
 	files := fstest.MapFS{replayFileName: {Data: formatMergedReplay(writer)}}
 	for _, node := range realm.nodes {
 		require.NoError(t, node.shutDown())
@@ -95,6 +119,7 @@ func writeFixture(t *testing.T, fixturePath string) {
 	require.NoError(t, archive.AddFS(files))
 	require.NoError(t, archive.Close())
 	require.NoError(t, output.Close())
+	require.NoError(t, os.WriteFile(formatBackupPath(fixturePath), backupData, 0o644))
 }
 
 func collectFiles(t *testing.T, files fstest.MapFS, node *testNode, root string) {
