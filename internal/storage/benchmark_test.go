@@ -48,6 +48,9 @@ func BenchmarkLog(b *testing.B) {
 	f := &fixture{t: b, log: openLog(directory, options)}
 	for batch := range slices.Chunk(eventlogtest.GenerateSensorEvents(1, *benchmarkEventCount), 5000) {
 		batch[0].Type = "Alarm"
+		for eventIndex := 50; eventIndex < len(batch); eventIndex += 100 {
+			batch[eventIndex].Type = "Calibrated"
+		}
 		require.NoError(b, f.log.Append(batch))
 	}
 	f.syncLog()
@@ -106,6 +109,7 @@ func measureReads(b *testing.B, log *Log) {
 	measureRange("range_broad_sparse_prefix", RangeRequest{Filter: api.Filter{StreamPrefix: "site-01/sensor-04"}})
 	measureRange("range_narrow_prefix", RangeRequest{Filter: api.Filter{StreamPrefix: "site-01/sensor-04000"}})
 	measureRange("range_absent_prefix", RangeRequest{Filter: api.Filter{StreamPrefix: "site-01/build/"}})
+	measureRange("range_one_percent_type", RangeRequest{MaxEvents: api.MaxPageEvents, Filter: api.Filter{Types: []string{"Calibrated"}}})
 	measureRange("range_rare_type", RangeRequest{Filter: api.Filter{Types: []string{"Alarm"}}})
 	measureRange("poll_prefix", RangeRequest{First: end - 9, Filter: api.Filter{StreamPrefix: "site-01/build/"}})
 	b.Run("find_event", func(b *testing.B) {
