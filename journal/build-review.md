@@ -10,6 +10,7 @@ None gives two live runs or a second terminal event: the store's conditions excl
 | --- | --- | --- |
 | A want that followed a taint was satisfied by the tainted instance | After one refused append the taint waited 250 ms, and wants were evaluated meanwhile | Wants and runs also wait for the retry |
 | The same, for a consumer of another realm's tainted instance | Outbox and invalidations were imported by independent appends | A message waits for the invalidations that precede it in the origin's log |
+| After `taint create --wait` for a site's partition, headquarters still served its report built from it | The wait ended at the owner's `TaintApplied`, up to one poll before the local cascade | It includes the local cascade |
 | A remote want stayed open forever | Its answer was compared with the state, which is older than the round's reads of the mirror. A want that was created and answered in between lost its answer. | The want is read from the store |
 | So did a want that a restored realm repeated | The owner ignored the duplicate, and the first answer had been skipped | The owner answers again, or fails a want whose ID it knows for another partition |
 | A lost worker came back after its replacement had started, and both exited | It registered at `WorkerLost`, before it had read the later registration | It registers only at the end of its stream |

@@ -74,6 +74,17 @@ func (f *fold) withState(ctx context.Context, use func(*model.State)) error {
 	return nil
 }
 
+// awaitState blocks until condition holds for the state at the end of this node's log.
+func (f *fold) awaitState(ctx context.Context, condition func(*model.State) bool) (err error) {
+	if waitErr := f.applied.WaitUntil(ctx, func() (holds bool) {
+		err = f.withState(ctx, func(state *model.State) { holds = condition(state) })
+		return holds || err != nil
+	}); waitErr != nil {
+		return api.AsError(waitErr, api.CodeUnavailable)
+	}
+	return err
+}
+
 func (f *fold) newRequest() api.ReadEventsRequest {
 	return api.ReadEventsRequest{
 		Realm: f.config.Realm, After: f.cursor, Stale: true, FoundingID: new(api.CurrentFounding),

@@ -276,3 +276,19 @@ func TestPendingWantNamesTheOwnersMissingMirror(t *testing.T) {
 		site.awaitWant(request.ID, api.WantSatisfied)
 	})
 }
+
+func TestWaitForAnotherRealmsTaintIncludesTheLocalCascade(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, _ *testRealm, _ *atomic.Bool) {
+		hq.applyJobs(newSiteJob("forecast/{n}"), newJob("report/{n}", "@site/forecast/{n}"), newJob("summary/{n}", "report/{n}"))
+		hq.build("hq/summary/1")
+		hq.store.Intercept(func(_ []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+			time.Sleep(10 * time.Millisecond)
+			return commit()
+		})
+		for _, name := range []string{"site/forecast/unbuilt", "site/forecast/1"} {
+			id := call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: name}).ID
+			require.Equal(t, api.TaintApplied, call(t, hq.GetTaint, api.GetRequest{ID: id, Wait: true}).State)
+		}
+		requireRefusal(t, hq.GetOutput, api.PartitionRequest{Partition: "hq/summary/1"}, api.CodeNotFound, "tainted")
+	})
+}

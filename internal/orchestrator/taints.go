@@ -3,6 +3,8 @@ package orchestrator
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -98,7 +100,13 @@ func (q *query) getTaint(request api.GetRequest) (api.Taint, error) {
 	if err != nil || taint.PendingDelivery {
 		return taint, err
 	}
-	err = q.reader.VisitEvents(locateAtOwner(model.KindTaint, taint.Realm, taint.ID, taint.Partition), 1, func(event api.Event) (bool, error) {
+	ownerStream := locateAtOwner(model.KindTaint, taint.Realm, taint.ID, taint.Partition)
+	if owner, _ := api.SplitStream(ownerStream); request.Wait && owner != q.config.Realm {
+		if err := q.awaitLocalCascade(owner); err != nil {
+			return taint, err
+		}
+	}
+	err = q.reader.VisitEvents(ownerStream, 1, func(event api.Event) (bool, error) {
 		if step, err := model.Decode[model.TaintAdvanced](event); err == nil && event.Type == model.TypeTaintAdvanced {
 			for _, instance := range step.Instances[:min(len(step.Instances), api.MaxListedTaintPartitions-len(taint.Partitions))] {
 				taint.Partitions = append(taint.Partitions, instance.Partition)
@@ -107,6 +115,25 @@ func (q *query) getTaint(request api.GetRequest) (api.Taint, error) {
 		return len(taint.Partitions) < api.MaxListedTaintPartitions, nil
 	})
 	return taint, err
+}
+
+// awaitLocalCascade blocks until the local realm has tainted what it built from the instances that the mirror of origin shows as tainted.
+func (q *query) awaitLocalCascade(origin string) error {
+	last, found, err := q.reader.ReadEvent(model.InvalidationStream(origin), api.StreamEnd)
+	if !found {
+		return err
+	}
+	var openIDs []string
+	if err := q.fold.awaitState(q.ctx, func(state *model.State) bool {
+		openIDs = slices.Collect(maps.Keys(state.Taints))
+		imported, found := state.Imports[last.Stream]
+		return found && imported.Version >= last.Version
+	}); err != nil {
+		return err
+	}
+	return q.fold.awaitState(q.ctx, func(state *model.State) bool {
+		return !slices.ContainsFunc(openIDs, func(id string) bool { return state.Taints[id] != nil })
+	})
 }
 
 // GetTaint implements api.Builds.
