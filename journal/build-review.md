@@ -42,6 +42,13 @@ and is examined in every round, whether or not a poll is due. Each now has a tes
 A tick can still skip its poll: the first shared tick after a takeover, and one that follows a tick handled over 31 ms late.
 That delays imports and schedules by at most one interval of 250 ms.
 
+## Job files
+
+62 variants of two files, with other encodings, line endings, indentation and spellings, gave the same jobs or a refusal,
+apart from those that changed a value on purpose. Typed values showed what they did not: `max_attempts: 0` ran three
+attempts, `catch_up: 0` fired 100 ticks and `retry_backoff: 0s` waited a second, because 0 selects the default in the API.
+A file that says so is now refused.
+
 ## Left as it is
 
 A restored realm that reuses the ID of a lost taint or backfill for other partitions sees the earlier request's outcome.

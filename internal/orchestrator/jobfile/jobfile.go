@@ -75,7 +75,7 @@ func appendJobs(specs []*jobspec.Spec, root *yaml.Node) ([]*jobspec.Spec, error)
 		}
 		specs = append(specs, spec)
 	}
-	return specs, nil
+	return specs, checkExplicitZeros(root)
 }
 
 // findLine returns the line of the longest existing prefix of a dotted key path.
