@@ -12,6 +12,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
+	"github.com/kolvana/realmlog/internal/socket"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/internal/vfs"
@@ -36,11 +37,11 @@ func startRealm(t *testing.T, config Config, wrapSocket func(net.Conn) net.Conn)
 	identity := transport.Identity{Realm: config.Realm, Node: config.Realm + "-1"}
 	links := &transport.Endpoint{Local: identity, AcceptsOtherRealms: true}
 	links.DialSocket = func(ctx context.Context, address string) (net.Conn, error) {
-		socket, err := transport.DialTCP(ctx, address)
+		conn, err := socket.Dial(ctx, address)
 		if err == nil && wrapSocket != nil {
-			socket = wrapSocket(socket)
+			conn = wrapSocket(conn)
 		}
-		return socket, err
+		return conn, err
 	}
 	config.Node, config.Peers, config.Links, config.AcceptsLinks = identity.Node, &transport.Endpoint{Local: identity}, links, true
 	config.FS, config.Directory = vfs.NewMemory(), "/data"

@@ -17,6 +17,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/socket"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/internal/vfs"
@@ -83,7 +84,7 @@ func (n *testNode) newConfig() (Config, *transport.Endpoint) {
 		Local: transport.Identity{Realm: testRealmName, Node: n.name},
 		DialSocket: func(ctx context.Context, name string) (net.Conn, error) {
 			if address, isRunning := n.realm.listenAddresses.Load(name); isRunning {
-				return transport.DialTCP(ctx, address.(string))
+				return socket.Dial(ctx, address.(string))
 			}
 			return nil, fmt.Errorf("node %s is not running", name)
 		},

@@ -40,18 +40,13 @@ type Endpoint struct {
 // Handle implements Network.
 func (e *Endpoint) Handle(channel Channel, handler Handler) { e.handlers.Store(channel, handler) }
 
-// DialTCP opens a TCP connection to address.
-func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return socket.Dial(ctx, address)
-}
-
 // Dial implements Network.
 func (e *Endpoint) Dial(ctx context.Context, address string, expected Identity, channel Channel) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	dialSocket := e.DialSocket
 	if dialSocket == nil {
-		dialSocket = DialTCP
+		dialSocket = socket.Dial
 	}
 	stream, err := dialSocket(ctx, address)
 	if err != nil {

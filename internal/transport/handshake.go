@@ -2,8 +2,6 @@ package transport
 
 import (
 	"context"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,8 +15,7 @@ const (
 	protocolVersion = 1
 )
 
-// hello is the one message that each end sends. On the wire it follows
-// helloMagic, protocolVersion and its 16-bit length.
+// hello is the one message that each end sends. Its frame follows helloMagic and protocolVersion.
 type hello struct {
 	Realm   string  `json:"realm"`
 	Node    string  `json:"node"`
@@ -29,17 +26,11 @@ type hello struct {
 func (h hello) identity() Identity { return Identity{Realm: h.Realm, Node: h.Node} }
 
 func writeHello(writer io.Writer, message hello) error {
-	body, err := json.Marshal(message)
-	if err != nil {
-		return err
-	}
-	header := binary.BigEndian.AppendUint16(append([]byte(helloMagic), protocolVersion), uint16(len(body)))
-	_, err = writer.Write(append(header, body...))
-	return err
+	return WriteJSONFrame(writer, append([]byte(helloMagic), protocolVersion), message)
 }
 
 func readHello(reader io.Reader) (message hello, err error) {
-	var header [len(helloMagic) + 3]byte
+	var header [len(helloMagic) + 1]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return message, err
 	}
@@ -49,11 +40,7 @@ func readHello(reader io.Reader) (message hello, err error) {
 	if version := header[len(helloMagic)]; version != protocolVersion {
 		return message, fmt.Errorf("the other end uses protocol version %d; this release supports %d", version, protocolVersion)
 	}
-	body := make([]byte, binary.BigEndian.Uint16(header[len(helloMagic)+1:]))
-	if _, err := io.ReadFull(reader, body); err != nil {
-		return message, err
-	}
-	if err := json.Unmarshal(body, &message); err != nil {
+	if err := ReadJSONFrame(reader, &message); err != nil {
 		return message, err
 	}
 	return message, api.ValidateRealm(message.Realm)

@@ -2,8 +2,6 @@ package link
 
 import (
 	"context"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -40,27 +38,11 @@ type greeting struct {
 
 func writeGreeting(writer io.Writer, message greeting) error {
 	message.Version = protocolVersion
-	body, err := json.Marshal(message)
-	if err != nil {
-		return err
-	}
-	if len(body) > 0xffff {
-		return fmt.Errorf("link greeting has %d bytes; the limit is %d", len(body), 0xffff)
-	}
-	_, err = writer.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(body))), body...))
-	return err
+	return transport.WriteJSONFrame(writer, nil, message)
 }
 
 func readGreeting(reader io.Reader) (message greeting, err error) {
-	var length uint16
-	if err := binary.Read(reader, binary.BigEndian, &length); err != nil {
-		return message, err
-	}
-	body := make([]byte, length)
-	if _, err := io.ReadFull(reader, body); err != nil {
-		return message, err
-	}
-	switch err := json.Unmarshal(body, &message); {
+	switch err := transport.ReadJSONFrame(reader, &message); {
 	case err != nil:
 		return message, err
 	case message.Version != protocolVersion:
