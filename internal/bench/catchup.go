@@ -141,22 +141,6 @@ func newCatchup(r *run, options CatchupOptions, hq *realm) *catchup {
 	}
 }
 
-// connectRunningNodes leaves out the nodes that a fault has killed.
-func (r *realm) connectRunningNodes() (clients []*client.Client) {
-	for _, member := range r.members {
-		nodeClient, err := r.openNodeClient(member.GRPCAddress)
-		if err != nil {
-			r.abort(err)
-		} else if nodeClient.Connect(r.ctx) == nil {
-			clients = append(clients, nodeClient)
-		}
-	}
-	if 2*len(clients) <= len(r.members) {
-		r.abort(fmt.Errorf("only %d of the %d nodes of realm %s answer", len(clients), len(r.members), r.name))
-	}
-	return clients
-}
-
 // MeasureCatchup runs the whole measurement on this machine. It starts
 // headquarters too, unless options.HQEndpoints locates one.
 func MeasureCatchup(ctx context.Context, options CatchupOptions) (CatchupPart, error) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,42 +15,10 @@ import (
 	"github.com/kolvana/realmlog/internal/fleet"
 )
 
-// Interfaces that a benchmark can drive.
-const (
-	InterfaceGRPC = "grpc"
-	InterfaceHTTP = "http"
-)
-
 const (
 	progressInterval = 5 * time.Second
 	connectTimeout   = 10 * time.Second
 )
-
-// Target selects the realm and the events of a benchmark that uses one realm.
-type Target struct {
-	Host
-	load.Workload
-	// History is appended before the measurement.
-	load.History
-	// Endpoints are nodes of a running realm. Without them, the benchmark starts one.
-	Endpoints []string `json:"endpoints,omitempty"`
-	Interface string   `json:"interface"`
-	// ClientCount is the count of clients, each with its own connections, that share the load.
-	ClientCount int `json:"clients"`
-}
-
-func (t Target) validate() error {
-	return errors.Join(
-		t.Validate(),
-		validateHistory(t.History),
-		checkChoices("interface", []string{InterfaceGRPC, InterfaceHTTP}, t.Interface),
-		checkRange("clients", t.ClientCount, 1, 1000),
-	)
-}
-
-func validateHistory(history load.History) error {
-	return errors.Join(checkRange("events", history.EventCount, 0, maxEventCount), checkRange("batch-events", history.BatchEvents, 1, api.MaxAppendEvents))
-}
 
 // realm is a realm under measurement.
 type realm struct {
@@ -103,21 +70,6 @@ func (r *run) connectLocalRealm(local *fleet.Realm) (*realm, error) {
 	return connected, err
 }
 
-// openTarget connects to the endpoints of target, or starts one site without headquarters.
-func (r *run) openTarget(target Target) (*realm, error) {
-	if len(target.Endpoints) > 0 {
-		if r.SyncDelay != 0 || r.NodeCores != 0 {
-			return nil, errors.New("--sync-delay and --node-cores apply only to nodes that the benchmark starts; remove them or --endpoint")
-		}
-		return r.connectRealm(target.Endpoints, connectTimeout)
-	}
-	local, err := r.startFleet(fleet.Options{Shape: fleet.Shape{Sites: 1}})
-	if err != nil {
-		return nil, err
-	}
-	return r.connectLocalRealm(local.Sites()[0])
-}
-
 func (r *realm) applySyncDelay() error {
 	for _, node := range r.listLocalNodes() {
 		if err := r.setSyncDelay(node, time.Duration(r.SyncDelay)); err != nil {
@@ -138,27 +90,6 @@ func (r *realm) listLocalNodes() []*fleet.Node {
 	return r.local.Nodes
 }
 
-// openDrivers returns the clients of target. A negative retryTimeout disables the Go client's retries.
-func (r *realm) openDrivers(target Target, retryTimeout time.Duration) (drivers []load.Driver, err error) {
-	for range target.ClientCount {
-		if target.Interface == InterfaceHTTP {
-			driver := load.NewAuthenticatedHTTPDriver(r.listURLsLeaderFirst(), r.credentials)
-			r.addCleanup(func() { _ = driver.Close() })
-			drivers = append(drivers, driver)
-			continue
-		}
-		opened, err := r.openClient(client.Config{Endpoints: r.endpoints, RetryTimeout: retryTimeout})
-		if err != nil {
-			return nil, err
-		}
-		if err := opened.Connect(r.ctx); err != nil {
-			return nil, err
-		}
-		drivers = append(drivers, load.NewStoreDriver(opened))
-	}
-	return drivers, nil
-}
-
 func (r *realm) listURLsLeaderFirst() (urls []string) {
 	for _, member := range r.members {
 		index := len(urls)
@@ -173,6 +104,22 @@ func (r *realm) listURLsLeaderFirst() (urls []string) {
 // openNodeClient returns a client that uses only the node at address.
 func (r *run) openNodeClient(address string) (*client.Client, error) {
 	return r.openClient(client.Config{Endpoints: []string{address}, DisableDiscovery: true})
+}
+
+// connectRunningNodes returns a client for each node that answers. Without a majority it ends the run.
+func (r *realm) connectRunningNodes() (clients []*client.Client) {
+	for _, member := range r.members {
+		nodeClient, err := r.openNodeClient(member.GRPCAddress)
+		if err != nil {
+			r.abort(err)
+		} else if nodeClient.Connect(r.ctx) == nil {
+			clients = append(clients, nodeClient)
+		}
+	}
+	if 2*len(clients) <= len(r.members) {
+		r.abort(fmt.Errorf("only %d of the %d nodes of realm %s answer", len(clients), len(r.members), r.name))
+	}
+	return clients
 }
 
 func (r *realm) waitForReadyStatus(timeout time.Duration) (status api.Status, err error) {
@@ -231,49 +178,4 @@ func (r *realm) fillHistory(writer *load.Writer, history load.History) (float64,
 // newReplayRequest returns the replay of everything that the realm has stored since the run connected.
 func (r *realm) newReplayRequest() api.ReadEventsRequest {
 	return api.ReadEventsRequest{Realm: r.name, After: r.startCursor, Limit: api.MaxPageEvents}
-}
-
-// loadedRealm is the realm of a Target after its history has been appended.
-type loadedRealm struct {
-	*realm
-	drivers []load.Driver
-	writer  *load.Writer
-	// historyRate is the events per second at which the history was appended.
-	historyRate float64
-}
-
-// loadTarget opens target and appends its history. The parameter retryTimeout is as in openDrivers.
-func (r *run) loadTarget(target Target, retryTimeout time.Duration) (loaded loadedRealm, err error) {
-	if loaded.realm, err = r.openTarget(target); err != nil {
-		return loaded, err
-	}
-	r.ReportProgress("the leader of %s is at %s", loaded.name, loaded.listURLsLeaderFirst()[0])
-	if loaded.drivers, err = loaded.openDrivers(target, retryTimeout); err != nil {
-		return loaded, err
-	}
-	loaded.writer = load.NewWriter(loaded.name, loaded.scope, target.Workload, loaded.drivers...)
-	if loaded.historyRate, err = loaded.fillHistory(loaded.writer, target.History); err != nil {
-		return loaded, err
-	}
-	return loaded, loaded.applySyncDelay()
-}
-
-// Summary has the fields that the results of all benchmarks share.
-type Summary struct {
-	Benchmark string `json:"benchmark"`
-	// VerifiedEvents is the count of events that were replayed and matched their acknowledgements.
-	VerifiedEvents uint64 `json:"verified_events"`
-	// HistoryEventsPerSecond is the rate of the batched appends before the measurement.
-	HistoryEventsPerSecond float64 `json:"history_events_per_second,omitempty"`
-}
-
-// verifyEvents replays the realm through store and compares it with the acknowledgements.
-func (l loadedRealm) verifyEvents(benchmark string, store api.Store) (summary Summary, err error) {
-	l.ReportProgress("verifying %d events", l.writer.Ledger.CountEvents(""))
-	summary = Summary{Benchmark: benchmark, HistoryEventsPerSecond: l.historyRate}
-	summary.VerifiedEvents, err = l.writer.Ledger.VerifyReplay(l.ctx, load.NewStoreDriver(store), l.newReplayRequest())
-	if err == nil && summary.VerifiedEvents == 0 {
-		err = fmt.Errorf("realm %s acknowledged no append", l.name)
-	}
-	return summary, err
 }
