@@ -56,10 +56,7 @@ func (x *backlogIndexer) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		log := x.selectNextLog()
 		if log == nil {
-			select {
-			case <-x.workAdded:
-			case <-ctx.Done():
-			}
+			notify.WaitForSignal(ctx, x.workAdded)
 			continue
 		}
 		for range indexTurnBlocks {

@@ -89,14 +89,7 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	if move, found := c.balancer.Step(now, view); found {
 		c.links.requestMove(move)
 	}
-	c.pacer.Step(now, view, plan.LoadSample{
-		CommitLatencies: status.LeaderCommitLatencies, CoreCount: runtime.GOMAXPROCS(0),
-		CommitIndex: uint64(status.CommitIndex), AppliedIndex: uint64(status.AppliedIndex),
-		End: c.store.OwnLog().End(), PacedBytes: c.throttle.pacedBytes.Load(),
-		Leader: status.Leader, TransferCount: c.throttle.countTransfers(now),
-	})
-	c.throttle.setRate(c.pacer.Rate())
-	pacing := c.pacer.Report()
+	pacing := c.updatePacing(now, view, &status)
 	if sampleDue && pacing.RealmRate > 0 {
 		slog.Debug("catching up", "limit_bytes_per_second", pacing.RealmRate, "congested", pacing.Congested, "commit_baseline", pacing.CommitBaseline, "commit_latency", status.CommitLatency)
 	}
@@ -115,6 +108,18 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 		return c.dialUplinks(ctx, now, view, next)
 	}
 	return next
+}
+
+// updatePacing steps the pacer and applies its rate to the throttle.
+func (c *coordinator) updatePacing(now time.Time, view *plan.View, status *consensus.Status) plan.PacingReport {
+	c.pacer.Step(now, view, plan.LoadSample{
+		CommitLatencies: status.LeaderCommitLatencies, CoreCount: runtime.GOMAXPROCS(0),
+		CommitIndex: uint64(status.CommitIndex), AppliedIndex: uint64(status.AppliedIndex),
+		End: c.store.OwnLog().End(), PacedBytes: c.throttle.pacedBytes.Load(),
+		Leader: status.Leader, TransferCount: c.throttle.countTransfers(now),
+	})
+	c.throttle.setRate(c.pacer.Rate())
+	return c.pacer.Report()
 }
 
 func (c *coordinator) buildView(ctx context.Context, now time.Time, status *consensus.Status) *plan.View {

@@ -102,12 +102,7 @@ func (s *mirrorSet) selectDueMirrors(now time.Time) (due []*mirror) {
 
 // runSyncs syncs, in rounds, all mirrors that have grown. A failed sync is never retried.
 func (s *mirrorSet) runSyncs(ctx context.Context) error {
-	for {
-		select {
-		case <-s.syncDue:
-		case <-ctx.Done():
-			return nil
-		}
+	for notify.WaitForSignal(ctx, s.syncDue) {
 		var round errgroup.Group
 		round.SetLimit(syncConcurrency)
 		start, duration := time.Now(), time.Duration(0)
@@ -123,4 +118,5 @@ func (s *mirrorSet) runSyncs(ctx context.Context) error {
 		}
 		_ = notify.Sleep(ctx, max(minSyncRound, duration)-time.Since(start))
 	}
+	return nil
 }
