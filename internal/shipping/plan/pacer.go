@@ -22,7 +22,7 @@ const (
 
 // PacingReport is a node's part in pacing the realm's catch-up.
 type PacingReport struct {
-	// TransferCount is the count of the node's transfers that have a backlog.
+	// TransferCount is the count of the node's transfers that send or receive a backlog.
 	TransferCount uint64
 	// Saturated is true if they use most of the node's rate.
 	Saturated bool

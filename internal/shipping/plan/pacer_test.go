@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/histogram"
@@ -18,11 +19,20 @@ type pacerRun struct {
 	sample LoadSample
 	now    time.Time
 	random *rand.Rand
+	// stallShare of the commits take five times as long, at any rate.
+	stallShare float64
+}
+
+func newPacerRun(seed uint64) *pacerRun {
+	return &pacerRun{sample: LoadSample{Leader: "a", CoreCount: 8}, now: startTime, random: rand.New(rand.NewPCG(seed, 2))}
 }
 
 // startPacerRun returns after idleTime without catch-up, at a median commit latency of baseline.
 func startPacerRun(idleTime, baseline time.Duration) *pacerRun {
-	r := &pacerRun{sample: LoadSample{Leader: "a", CoreCount: 8}, now: startTime, random: rand.New(rand.NewPCG(1, 2))}
+	return newPacerRun(1).startCatchUp(idleTime, baseline)
+}
+
+func (r *pacerRun) startCatchUp(idleTime, baseline time.Duration) *pacerRun {
 	r.runFor(idleTime, func(float64) time.Duration { return baseline })
 	r.sample.TransferCount = 1
 	return r
@@ -40,7 +50,11 @@ func (r *pacerRun) runFor(duration time.Duration, medianAt func(rate float64) ti
 		meanRate += r.pacer.Rate() / float64(stepCount)
 		median := medianAt(r.pacer.Rate())
 		for range 20 {
-			r.sample.CommitLatencies.Record(time.Duration(float64(median) * math.Exp(r.random.NormFloat64()/5)))
+			latency := time.Duration(float64(median) * math.Exp(r.random.NormFloat64()/5))
+			if r.stallShare > 0 && r.random.Float64() < r.stallShare {
+				latency *= 5
+			}
+			r.sample.CommitLatencies.Record(latency)
 		}
 		r.now = r.now.Add(PacerInterval)
 		r.pacer.Step(r.now, view, r.sample)
@@ -98,6 +112,87 @@ func TestRateDoesNotDependOnAMissingShortOrLowBaseline(t *testing.T) {
 	}
 }
 
+func TestPacerRecoversFromSlownessThatCatchUpDidNotCause(t *testing.T) {
+	for before, during := range map[time.Duration]time.Duration{
+		2 * time.Millisecond:   12 * time.Millisecond,
+		100 * time.Microsecond: 200 * time.Millisecond,
+		time.Second:            time.Second,
+	} {
+		meanRate, _ := startPacerRun(10*time.Second, before).runFor(time.Minute, func(rate float64) time.Duration {
+			return time.Duration(float64(during) * max(1, rate/(100<<20)))
+		})
+		require.Greater(t, meanRate, float64(50<<20), "latency of %v before and %v during the catch-up", before, during)
+	}
+}
+
+func TestStallsThatCatchUpDidNotCauseDoNotStarveIt(t *testing.T) {
+	const baseline, duration, seedCount = 3 * time.Millisecond, 2 * time.Minute, 10
+	model := newLatencyModel(baseline, 100<<20)
+	rateWithoutStalls, _ := startPacerRun(10*time.Second, baseline).runFor(duration, model)
+	for _, stallShare := range []float64{0.01, 0.02, 0.03, 0.04, 0.1} {
+		meanRateWithNewStalls := 0.0
+		for seed := range uint64(seedCount) {
+			run := newPacerRun(seed)
+			run.stallShare = stallShare
+			rate, _ := run.startCatchUp(10*time.Second, baseline).runFor(duration, model)
+			require.Greater(t, rate, rateWithoutStalls/2, "stall share %v, seed %d", stallShare, seed)
+
+			// Only probes measure stalls that begin with the catch-up. They have few samples, so single runs vary widely.
+			run = newPacerRun(seed).startCatchUp(10*time.Second, baseline)
+			run.stallShare = stallShare
+			rate, _ = run.runFor(duration, model)
+			meanRateWithNewStalls += rate / seedCount
+		}
+		require.Greater(t, meanRateWithNewStalls, rateWithoutStalls/2, "stall share %v", stallShare)
+	}
+}
+
+func TestStallsThatEndedBeforeTheCatchUpDoNotLetItDoubleTheP99(t *testing.T) {
+	const baseline = 10 * time.Millisecond
+	run := newPacerRun(1)
+	run.stallShare = 0.03
+	run.startCatchUp(10*time.Second, baseline).stallShare = 0
+	_, p99 := run.runFor(time.Minute, newLatencyModel(baseline, 100<<20))
+	require.Less(t, p99.Seconds(), 2*p99Factor*baseline.Seconds())
+}
+
+func TestCatchUpContinuesWhileTheLeaderIsCongested(t *testing.T) {
+	run := startPacerRun(10*time.Second, 5*time.Millisecond)
+	run.sample.CommitIndex = maxApplyLag + 1
+	meanRate, _ := run.runFor(2*time.Minute, newLatencyModel(5*time.Millisecond, 100<<20))
+	require.InEpsilon(t, MinCatchUpRate, meanRate, 0.15)
+}
+
+func TestFollowerEndsTheProbeOfALeaderThatFailed(t *testing.T) {
+	for _, nextLeader := range []string{"", "a", "b"} {
+		var pacer Pacer
+		reports, sample := makeReports(0, 0), LoadSample{Leader: "b", TransferCount: 1, CoreCount: 8}
+		reports[1].Pacing.RealmRate = probeRate
+		pacer.Step(startTime, makeView(reports, 0), sample)
+		require.EqualValues(t, probeRate, pacer.Rate())
+		sample.Leader = nextLeader
+		pacer.Step(startTime.Add(PacerInterval), makeView(reports[:1], 0), sample)
+		require.EqualValues(t, MinCatchUpRate, pacer.Rate(), "next leader %q", nextLeader)
+	}
+}
+
+// Probes take at most a third of the time, so no feedback can push the mean rate below three quarters of the minimum.
+func TestNoFeedbackStopsTheCatchUp(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const phaseCount, phaseTime = 60, 500 * time.Millisecond
+		drawLatency := func() time.Duration { return time.Microsecond << rapid.IntRange(0, 24).Draw(t, "latency exponent") }
+		run, meanRate := startPacerRun(time.Second, drawLatency()), 0.0
+		for range phaseCount {
+			latency := drawLatency()
+			run.sample.CommitIndex = rapid.Uint64Range(0, 2*maxApplyLag).Draw(t, "apply lag")
+			phaseRate, _ := run.runFor(phaseTime, func(float64) time.Duration { return latency })
+			require.GreaterOrEqual(t, run.pacer.Rate(), float64(probeRate))
+			meanRate += phaseRate / phaseCount
+		}
+		require.GreaterOrEqual(t, meanRate, 0.75*MinCatchUpRate)
+	})
+}
+
 func TestPacerCorrectsABaselineThatAProbeMeasuredDuringAStall(t *testing.T) {
 	const baseline = 5 * time.Millisecond
 	run, model := startPacerRun(10*time.Second, baseline), newLatencyModel(baseline, 100<<20)
@@ -124,21 +219,24 @@ func TestRealmIsCongestedIfCommitsMustWaitForACongestedNode(t *testing.T) {
 }
 
 func TestTransfersGetEqualRatesOnNodesWithUnequalLinksAndLatencies(t *testing.T) {
-	const capacity = 100 << 20
+	const baseline, capacity = 10 * time.Millisecond, 100 << 20
 	reports, pacers, transferCounts := makeReports(0, 0, 0), make([]Pacer, 3), []int{0, 2, 8}
 	pacedBytes, totalRate := make([]uint64, 3), 0.0
-	var latencies histogram.Latencies
+	var latencies, followerLatencies histogram.Latencies
+	latencyAt := newLatencyModel(baseline, capacity)
 	for step := range uint64(600) {
 		for index := range pacers {
 			sample := LoadSample{Leader: "a", CoreCount: 8, CommitIndex: step, AppliedIndex: step, End: api.Position(step)}
 			if index == 0 {
 				for range 20 {
-					latencies.Record(newLatencyModel(10*time.Millisecond, capacity)(totalRate))
+					latencies.Record(latencyAt(totalRate))
 				}
 				sample.CommitLatencies = latencies
 			} else if step >= 100 {
 				pacedBytes[index] += uint64(pacers[index].Rate() * PacerInterval.Seconds())
-				sample.TransferCount, sample.PacedBytes = transferCounts[index], pacedBytes[index]
+				// Only the leader's latencies may change the rate.
+				followerLatencies.Record(10 * baseline)
+				sample.CommitLatencies, sample.TransferCount, sample.PacedBytes = followerLatencies, transferCounts[index], pacedBytes[index]
 			}
 			pacers[index].Step(startTime.Add(time.Duration(step)*PacerInterval), makeView(reports, index), sample)
 			reports[index].Pacing = pacers[index].Report()
@@ -149,6 +247,7 @@ func TestTransfersGetEqualRatesOnNodesWithUnequalLinksAndLatencies(t *testing.T)
 		if step > 150 {
 			require.InEpsilon(t, pacers[1].Rate()/2, pacers[2].Rate()/8, 0.001)
 			require.InEpsilon(t, 0.9*capacity, totalRate, 0.2)
+			require.Less(t, latencyAt(totalRate), 2*baseline)
 		}
 	}
 }

@@ -23,11 +23,13 @@ const (
 	highLatency       = 30 * time.Millisecond
 	highLatencyFactor = 1.3
 
-	// The rate is constant if targetSlowShare of the commits are slow. A step counts
-	// as at least minStepSamples commits and at most maxSlowShare, so one stall costs little.
-	targetSlowShare = 0.02
-	maxSlowShare    = 0.12
-	minStepSamples  = 20
+	// The rate is constant if the catch-up adds addedSlowShare to the share of slow commits, which
+	// is taken to be at least minBackgroundShare without it.
+	addedSlowShare     = 0.015
+	minBackgroundShare = 0.005
+	// A step counts as at least minStepSamples commits and at most maxSlowShare, so one stall costs little.
+	maxSlowShare   = 0.12
+	minStepSamples = 20
 	// If most commits take overloadFactor times the slow latency, the rate is far too high.
 	overloadFactor   = 1.2
 	fastRateDecrease = 0.7
@@ -43,6 +45,8 @@ const (
 	// A probe that raises the baseline by changedBaselineFactor is repeated after recheckSteps.
 	changedBaselineFactor = 1.25
 	recheckSteps          = 100
+	// Probes also repeat above highBackgroundShare, because the stalls may have ended.
+	highBackgroundShare = 0.02
 )
 
 // feedback describes one step of a catch-up.
@@ -52,8 +56,9 @@ type feedback struct {
 	hasAppends bool
 }
 
-// rateController finds the highest rate at which only targetSlowShare of the
-// commits are slow, compared with a baseline from the time without catch-up.
+// rateController finds the highest rate at which the catch-up makes only addedSlowShare
+// of the commits slow, compared with a baseline from the time without catch-up.
+// Commits that are slow also then, as on a disk with stalls, do not lower the rate.
 //
 // That baseline may be missing or outdated, and then no rate is low enough. So
 // when the rate has halved, a probe almost stops the catch-up for a second and
@@ -64,6 +69,8 @@ type rateController struct {
 	// peakRate is the highest rate since the last probe.
 	rate, peakRate float64
 	baseline       time.Duration
+	// backgroundShare is the share of commits that are slow without catch-up. It is at most 1 - baselineQuantile.
+	backgroundShare float64
 	// window and previousWindow have commits without catch-up.
 	window, previousWindow histogram.Latencies
 	// stepCount is since the last start or end of a probe, and stepsWithoutSlow since the last slow commit.
@@ -80,9 +87,9 @@ func (c *rateController) currentRate() float64 {
 	return c.rate
 }
 
-// resetRate forgets everything but the baseline.
+// resetRate forgets everything but the measurements without catch-up.
 func (c *rateController) resetRate(rate float64) {
-	*c = rateController{rate: rate, peakRate: rate, baseline: c.baseline, window: c.window, previousWindow: c.previousWindow}
+	*c = rateController{rate: rate, peakRate: rate, baseline: c.baseline, backgroundShare: c.backgroundShare, window: c.window, previousWindow: c.previousWindow}
 }
 
 func (c *rateController) learnBaseline(latencies *histogram.Latencies) {
@@ -96,7 +103,13 @@ func (c *rateController) learnBaseline(latencies *histogram.Latencies) {
 	recent := c.window
 	if recent.Add(&c.previousWindow); recent.CountSamples() >= minBaselineSamples {
 		c.baseline = recent.FindQuantile(baselineQuantile)
+		c.backgroundShare = c.measureBackgroundShare(&recent)
 	}
+}
+
+// measureBackgroundShare returns the slow share of latencies, from which the baseline has just been taken.
+func (c *rateController) measureBackgroundShare(latencies *histogram.Latencies) float64 {
+	return float64(latencies.CountAtLeast(c.computeSlowLatency(true))) / float64(max(latencies.CountSamples(), minStepSamples))
 }
 
 func (c *rateController) computeSlowLatency(hasAppends bool) time.Duration {
@@ -117,7 +130,7 @@ func (c *rateController) adjustRate(step *feedback) {
 	if step.realm.Congested {
 		slowShare = maxSlowShare
 	}
-	factor := 1 + targetSlowShare - slowShare
+	factor := 1 + max(c.backgroundShare, minBackgroundShare) + addedSlowShare - slowShare
 	if 2*step.latencies.CountAtLeast(time.Duration(overloadFactor*float64(slowLatency))) > sampleCount {
 		factor = fastRateDecrease
 	}
@@ -133,7 +146,8 @@ func (c *rateController) adjustRate(step *feedback) {
 	c.peakRate = max(c.peakRate, c.rate)
 
 	hasHalved := factor < 1 && c.rate <= max(c.peakRate/2, MinCatchUpRate)
-	if step.realm.Saturated && (hasHalved && c.stepCount >= c.probeGapSteps || c.needsRecheck && c.stepCount >= recheckSteps) {
+	mayBeOutdated := c.needsRecheck || c.backgroundShare > highBackgroundShare
+	if step.realm.Saturated && (hasHalved && c.stepCount >= c.probeGapSteps || mayBeOutdated && c.stepCount >= recheckSteps) {
 		c.isProbing, c.stepCount, c.window, c.previousWindow = true, 0, histogram.Latencies{}, histogram.Latencies{}
 	}
 }
@@ -154,5 +168,7 @@ func (c *rateController) continueProbe(latencies *histogram.Latencies) {
 	}
 	if c.needsRecheck || c.window.CountSamples() >= minBaselineSamples {
 		c.baseline = measured
+		// One probe has too few slow commits to replace the share.
+		c.backgroundShare = (c.backgroundShare + c.measureBackgroundShare(&c.window)) / 2
 	}
 }
