@@ -45,7 +45,7 @@ func TestInvalidConfigErrorNamesCause(t *testing.T) {
 		`uplink "Region"`:                   plainConfig + "uplinks: [{realm: Region}]",
 		"trusted_realms":                    plainConfig + "builds: {trusted_realms: ['hq[']}",
 		"is empty":                          "",
-		"field tsl not found":               plainConfig + "tsl: {}",
+		`unknown key "tsl"`:                 plainConfig + "tsl: {}",
 		"tls needs ca, certificate and key": plainConfig + "tls: {ca: ca.crt}",
 		"users_file requires tls":           plainConfig + "tls:\nusers_file: users.yaml",
 		"data_dir is required":              strings.Replace(plainConfig, "data_dir: data", "", 1),

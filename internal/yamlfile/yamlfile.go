@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
 
-// Read decodes the file at path into target. An unknown key, an empty file and
+// Read decodes the file at path into target, as Decode does. An empty file and
 // a second document with content are errors.
 func Read(path string, target any) error {
 	file, err := os.Open(path)
@@ -19,11 +20,14 @@ func Read(path string, target any) error {
 	}
 	defer file.Close()
 	decoder := yaml.NewDecoder(file)
-	decoder.KnownFields(true)
-	if err := decoder.Decode(target); errors.Is(err, io.EOF) {
+	var first yaml.Node
+	if err = decoder.Decode(&first); err == nil {
+		err = Decode(first.Content[0], target)
+	}
+	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s is empty", path)
 	} else if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return LocateError(path, err)
 	}
 	for {
 		var document any
@@ -33,4 +37,16 @@ func Read(path string, target any) error {
 			return fmt.Errorf("%s has content after the first YAML document", path)
 		}
 	}
+}
+
+// LocateError rewrites an error of Decode or of the YAML library as "NAME:LINE: message", or as "NAME: message" if it has no line.
+func LocateError(name string, err error) error {
+	message := strings.TrimPrefix(strings.TrimPrefix(err.Error(), "yaml: "), "unmarshal errors:\n  ")
+	if strings.HasSuffix(message, "cannot start any token") {
+		message += "; indent with spaces, not tabs, and quote a text that starts with @, % or `"
+	}
+	if located, hasLine := strings.CutPrefix(message, "line "); hasLine {
+		return fmt.Errorf("%s:%s", name, located)
+	}
+	return fmt.Errorf("%s: %s", name, message)
 }

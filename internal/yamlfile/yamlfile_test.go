@@ -1,0 +1,55 @@
+package yamlfile
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type settings struct {
+	Count    int               `yaml:"count"`
+	Rate     float64           `yaml:"rate,omitempty"`
+	Timeout  time.Duration     `yaml:"timeout"`
+	Hosts    []netip.Addr      `yaml:"hosts"`
+	Labels   map[string]string `yaml:"labels"`
+	Internal bool              `yaml:"-"`
+}
+
+func readText(t *testing.T, text string) (decoded settings, err error) {
+	path := filepath.Join(t.TempDir(), "settings.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	err = Read(path, &decoded)
+	return decoded, err
+}
+
+func TestReadDecodesEveryKindOfValue(t *testing.T) {
+	decoded, err := readText(t, "\ufeffcount: 0\r\nrate: 0.5\r\ntimeout: 30s\r\nhosts: ['::1']\r\nlabels: {a: 007, b: '~', c: }\r\n---\r\n")
+	require.NoError(t, err)
+	require.Equal(t, settings{
+		Rate: 0.5, Timeout: 30 * time.Second, Hosts: []netip.Addr{netip.IPv6Loopback()}, Labels: map[string]string{"a": "007", "b": "~", "c": ""},
+	}, decoded)
+}
+
+func TestReadErrorNamesTheLineAndTheCause(t *testing.T) {
+	for line, expected := range map[string]string{
+		"limit: 1":                `:2: unknown key "limit"; the keys are count, rate, timeout, hosts, labels`,
+		"'-': true":               `:2: unknown key "-"`,
+		"count: 010":              `:2: count: "010" must have no leading zero`,
+		"rate: 010":               `:2: rate: "010" must have no leading zero`,
+		"timeout: 30":             `:2: timeout: "30" must be a duration with a unit`,
+		"hosts: '::1'":            `:2: hosts must be a list`,
+		"hosts: [hq]":             `:2: an item of hosts: ParseAddr("hq")`,
+		"hosts: [~]":              `:2: hosts has a null item`,
+		"labels: {a: ~}":          `:2: labels has the null value "~"`,
+		"labels:\n\ta: b":         `:3: found character that cannot start any token; indent with spaces`,
+		"count: 1\n---\ncount: 2": ` has content after the first YAML document`,
+		"":                        ` is empty`,
+	} {
+		_, err := readText(t, "# comment\n"+line)
+		require.ErrorContains(t, err, "settings.yaml"+expected)
+	}
+}
