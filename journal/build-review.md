@@ -47,7 +47,7 @@ That delays imports and schedules by at most one interval of 250 ms.
 62 variants of two files, with other encodings, line endings, indentation and spellings, gave the same jobs or a refusal,
 apart from those that changed a value on purpose. Typed values showed what they did not: `max_attempts: 0` ran three
 attempts, `catch_up: 0` fired 100 ticks and `retry_backoff: 0s` waited a second, because 0 selects the default in the API.
-A file that says so is now refused.
+A file that says so is now refused. So are `max_attempts: 010`, which YAML reads as 8, and `env: {A: ~}`, which gave an empty value.
 
 ## Left as it is
 
