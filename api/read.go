@@ -23,9 +23,9 @@ const CurrentFounding FoundingID = "current"
 // ReadStreamRequest selects one page of a stream.
 type ReadStreamRequest struct {
 	Stream string
-	// From is the first version returned. With Backward, a value past the last
-	// version, such as StreamEnd, starts at the last version.
-	From     Version
+	// From is the first version returned. If it is nil, a forward read starts at 0
+	// and a backward read at the last version, as it does from any later version.
+	From     *Version
 	Backward bool
 	// Limit is at most MaxPageEvents; 0 means DefaultPageEvents. A page is also
 	// cut after MaxPageBytes, so a short page does not imply the end.
@@ -41,6 +41,17 @@ type ReadStreamRequest struct {
 	Generation *Generation
 	// FoundingID is that of the same page, or CurrentFounding. It is optional.
 	FoundingID *FoundingID
+}
+
+// ResolveFrom returns From, or its default for the direction of the read.
+func (r *ReadStreamRequest) ResolveFrom() Version {
+	switch {
+	case r.From != nil:
+		return *r.From
+	case r.Backward:
+		return StreamEnd
+	}
+	return 0
 }
 
 // StreamEnd is a version past the end of every stream.

@@ -91,7 +91,7 @@ func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest
 		readsFirstPage: true,
 	}
 	reader.read = func(request ReadStreamRequest) (StreamPage, error) {
-		if request.FoundingID != nil || request.From == 0 || !reader.follows {
+		if request.FoundingID != nil || request.ResolveFrom() == 0 || !reader.follows {
 			return store.ReadStream(ctx, request)
 		}
 		// The generation and founding ID of From must be known before a wait, as in ReplayPages.
@@ -116,10 +116,10 @@ func (r *ReadStreamRequest) Advance(page StreamPage) bool {
 	}
 	lastRead := page.Events[len(page.Events)-1].Version
 	if r.Backward {
-		r.From = lastRead - 1
+		r.From = new(lastRead - 1)
 		return lastRead > 0
 	}
-	r.From = lastRead + 1
+	r.From = new(lastRead + 1)
 	return lastRead < page.LastVersion || r.Wait && !page.Sealed
 }
 

@@ -28,7 +28,7 @@ func (s *intermittentStore) injectFailure() error {
 }
 
 func (s *intermittentStore) ReadStream(_ context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
-	return api.StreamPage{Events: []api.Event{{Version: min(request.From, 4)}}, LastVersion: 4, Sealed: true}, s.injectFailure()
+	return api.StreamPage{Events: []api.Event{{Version: min(request.ResolveFrom(), 4)}}, LastVersion: 4, Sealed: true}, s.injectFailure()
 }
 
 func (s *intermittentStore) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
@@ -54,7 +54,7 @@ func TestSubscriptionsRetryTransientErrorsWithoutGapOrRepetition(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		store := &intermittentStore{failure: api.Errorf(api.CodeUnavailable, "no leader")}
-		versions, err := collectVersions(api.SubscribeStream(ctx, store, api.ReadStreamRequest{From: 1}))
+		versions, err := collectVersions(api.SubscribeStream(ctx, store, api.ReadStreamRequest{From: new(api.Version(1))}))
 		require.NoError(t, err, "the seal ends the subscription")
 		require.Equal(t, []api.Version{1, 2, 3, 4}, versions)
 
@@ -76,7 +76,7 @@ func TestReadsWithoutWaitStopAtEitherEnd(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []api.Version{3, 4}, versions)
 
-	versions, err = collectVersions(api.ReadStreamEvents(t.Context(), &intermittentStore{}, api.ReadStreamRequest{From: api.StreamEnd, Backward: true}))
+	versions, err = collectVersions(api.ReadStreamEvents(t.Context(), &intermittentStore{}, api.ReadStreamRequest{Backward: true}))
 	require.NoError(t, err)
 	require.Equal(t, []api.Version{4, 3, 2, 1, 0}, versions)
 }

@@ -101,7 +101,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 }
 
 func (c *Consumer) loadCursor(ctx context.Context) error {
-	page, err := c.store.ReadStream(ctx, api.ReadStreamRequest{Stream: c.stream, From: api.StreamEnd, Backward: true, Limit: 1})
+	page, err := c.store.ReadStream(ctx, api.ReadStreamRequest{Stream: c.stream, Backward: true, Limit: 1})
 	if api.CodeOf(err) == api.CodeNotFound {
 		return nil
 	}

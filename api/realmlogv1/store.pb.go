@@ -766,9 +766,10 @@ func (x *Event) GetEndsAppend() bool {
 type ReadStreamRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	// The first version returned. With backward, a value past the end starts at the last version.
-	FromVersion int64 `protobuf:"varint,2,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
-	Backward    bool  `protobuf:"varint,3,opt,name=backward,proto3" json:"backward,omitempty"`
+	// The first version returned. If it is omitted, a forward read starts at 0
+	// and a backward read at the last version, as it does from any later version.
+	FromVersion *int64 `protobuf:"varint,2,opt,name=from_version,json=fromVersion,proto3,oneof" json:"from_version,omitempty"`
+	Backward    bool   `protobuf:"varint,3,opt,name=backward,proto3" json:"backward,omitempty"`
 	// At most 10,000; 0 means 1,000. A page is also cut after 8 MiB.
 	Limit int64 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Reads the node's committed prefix without contacting a majority.
@@ -825,8 +826,8 @@ func (x *ReadStreamRequest) GetStream() string {
 }
 
 func (x *ReadStreamRequest) GetFromVersion() int64 {
-	if x != nil {
-		return x.FromVersion
+	if x != nil && x.FromVersion != nil {
+		return *x.FromVersion
 	}
 	return 0
 }
@@ -2029,20 +2030,21 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	" \x01(\x04R\x06cursor\x12(\n" +
 	"\x10time_unix_micros\x18\v \x01(\x03R\x0etimeUnixMicros\x12\x1f\n" +
 	"\vends_append\x18\f \x01(\bR\n" +
-	"endsAppend\"\xb7\x02\n" +
+	"endsAppend\"\xcd\x02\n" +
 	"\x11ReadStreamRequest\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
-	"\ffrom_version\x18\x02 \x01(\x03R\vfromVersion\x12\x1a\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12&\n" +
+	"\ffrom_version\x18\x02 \x01(\x03H\x00R\vfromVersion\x88\x01\x01\x12\x1a\n" +
 	"\bbackward\x18\x03 \x01(\bR\bbackward\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x12\n" +
 	"\x04wait\x18\x06 \x01(\bR\x04wait\x12!\n" +
 	"\fmin_position\x18\a \x01(\x04R\vminPosition\x12#\n" +
 	"\n" +
-	"generation\x18\b \x01(\x04H\x00R\n" +
+	"generation\x18\b \x01(\x04H\x01R\n" +
 	"generation\x88\x01\x01\x12$\n" +
-	"\vfounding_id\x18\t \x01(\tH\x01R\n" +
-	"foundingId\x88\x01\x01B\r\n" +
+	"\vfounding_id\x18\t \x01(\tH\x02R\n" +
+	"foundingId\x88\x01\x01B\x0f\n" +
+	"\r_from_versionB\r\n" +
 	"\v_generationB\x0e\n" +
 	"\f_founding_id\"\xe7\x01\n" +
 	"\n" +

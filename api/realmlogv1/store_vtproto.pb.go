@@ -729,8 +729,8 @@ func (m *ReadStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.FromVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromVersion))
+	if m.FromVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FromVersion))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -2135,8 +2135,8 @@ func (m *ReadStreamRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.FromVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromVersion))
+	if m.FromVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FromVersion))
 	}
 	if m.Backward {
 		n += 2
@@ -4186,7 +4186,7 @@ func (m *ReadStreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FromVersion", wireType)
 			}
-			m.FromVersion = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4196,11 +4196,12 @@ func (m *ReadStreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FromVersion |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.FromVersion = &v
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Backward", wireType)

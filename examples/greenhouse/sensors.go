@@ -76,7 +76,7 @@ func continueStream(ctx context.Context, store api.Store, stream, sensor string,
 }
 
 func readLastReading(ctx context.Context, store api.Store, stream string) (api.Version, Reading, error) {
-	page, err := store.ReadStream(ctx, api.ReadStreamRequest{Stream: stream, From: api.StreamEnd, Backward: true, Limit: 1})
+	page, err := store.ReadStream(ctx, api.ReadStreamRequest{Stream: stream, Backward: true, Limit: 1})
 	if api.CodeOf(err) == api.CodeNotFound {
 		return api.NoStream, Reading{}, nil
 	}

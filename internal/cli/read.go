@@ -22,12 +22,12 @@ func newReadCommand() *cobra.Command {
 		Args:    requireArgument("STREAM"),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request := api.ReadStreamRequest{
-				Stream: arguments[0], From: api.Version(from), Backward: printer.backward, Limit: printer.selectPageLimit(),
+				Stream: arguments[0], Backward: printer.backward, Limit: printer.selectPageLimit(),
 				Stale: printer.stale, Wait: printer.follow, MinPosition: api.Position(printer.minPosition),
 				Generation: printer.requiredGeneration, FoundingID: printer.foundingID,
 			}
-			if request.Backward && !command.Flags().Changed("from") {
-				request.From = api.StreamEnd
+			if command.Flags().Changed("from") {
+				request.From = new(api.Version(from))
 			}
 			return withClient(command, extractRealm(request.Stream), func(ctx context.Context, store *client.Client) error {
 				for page, err := range api.ReadStreamPages(ctx, store, request) {

@@ -115,7 +115,7 @@ func (r *testRealm) startWorker(name string, slots int, labels ...string) (destr
 	return startTask(r.t, func(ctx context.Context) {
 		var runs sync.WaitGroup
 		defer runs.Wait()
-		for event, err := range api.SubscribeStream(ctx, r.store, api.ReadStreamRequest{Stream: results[1].Stream, From: results[1].LastVersion + 1}) {
+		for event, err := range api.SubscribeStream(ctx, r.store, api.ReadStreamRequest{Stream: results[1].Stream, From: new(results[1].LastVersion + 1)}) {
 			if assignment, _ := model.Decode[model.Assignment](event); err == nil && event.Type == model.TypeAssignmentCreated {
 				runs.Go(func() { r.simulateRun(ctx, assignment.RunID, process.Nonce) })
 			}

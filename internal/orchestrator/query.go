@@ -121,7 +121,7 @@ func getItem[T any](q *query, describe describer[T], request api.GetRequest) (T,
 	}
 	// A transient error is returned, so that the client continues on another node.
 	next := api.ReadStreamRequest{Stream: openStream, Limit: 1, Wait: true}
-	for page := (api.StreamPage{}); !page.Sealed; next.From, next.Generation = page.LastVersion+1, new(page.Generation) {
+	for page := (api.StreamPage{}); !page.Sealed; next.From, next.Generation = new(page.LastVersion+1), new(page.Generation) {
 		if page, err = q.config.Store.ReadStream(q.ctx, next); err != nil {
 			return item, err
 		}

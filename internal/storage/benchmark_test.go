@@ -128,7 +128,7 @@ func measureReads(b *testing.B, log *Log) {
 		b.Run("stream_"+sensor, func(b *testing.B) {
 			eventCount, from := 0, api.Version(0)
 			for b.Loop() {
-				page, err := log.ReadStream(api.ReadStreamRequest{Stream: "site-01/" + sensor, From: from}, end)
+				page, err := log.ReadStream(api.ReadStreamRequest{Stream: "site-01/" + sensor, From: new(from)}, end)
 				require.NoError(b, err)
 				eventCount, from = eventCount+len(page.Events), api.Version(random.IntN(int(page.LastVersion)))
 			}

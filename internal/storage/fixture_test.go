@@ -235,10 +235,10 @@ func (f *fixture) checkReadStream(stream string, visible model) {
 
 	request := api.ReadStreamRequest{
 		Stream: stream, Backward: f.random.IntN(2) == 0, Limit: drawItem(f.random, []int{1, 7, 300, api.MaxPageEvents}),
-		From: drawItem(f.random, []api.Version{0, api.StreamEnd, api.Version(f.random.IntN(len(events) + 2))}),
+		From: new(drawItem(f.random, []api.Version{0, api.StreamEnd, api.Version(f.random.IntN(len(events) + 2))})),
 	}
 	events = events.selectEvents(func(event *api.Event) bool {
-		return event.Version == request.From || event.Version < request.From == request.Backward
+		return event.Version == request.ResolveFrom() || event.Version < request.ResolveFrom() == request.Backward
 	})
 	if request.Backward {
 		slices.Reverse(events)

@@ -96,7 +96,7 @@ func TestFilterReadsOnlyBlocksWithMatches(t *testing.T) {
 		}
 	}
 	indexReadCount, _ := f.countReads(func() {
-		page, err := f.log.ReadStream(api.ReadStreamRequest{Stream: "r/hot", From: 20_000, Limit: 10}, f.log.End())
+		page, err := f.log.ReadStream(api.ReadStreamRequest{Stream: "r/hot", From: new(api.Version(20_000)), Limit: 10}, f.log.End())
 		require.NoError(t, err)
 		require.Len(t, page.Events, 10)
 	})

@@ -98,10 +98,10 @@ func (l *Log) ReadStreamWithin(request api.ReadStreamRequest, limit api.Position
 func selectVersions(request api.ReadStreamRequest, lastVersion api.Version) (firstVersion api.Version, count int) {
 	maxCount := api.Version(cmp.Or(request.Limit, api.DefaultPageEvents))
 	if request.Backward {
-		end := max(0, min(request.From, lastVersion)+1)
+		end := max(0, min(request.ResolveFrom(), lastVersion)+1)
 		return max(0, end-maxCount), int(min(end, maxCount))
 	}
-	firstVersion = min(max(0, request.From), lastVersion+1)
+	firstVersion = min(max(0, request.ResolveFrom()), lastVersion+1)
 	return firstVersion, int(min(lastVersion+1-firstVersion, maxCount))
 }
 

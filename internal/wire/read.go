@@ -17,7 +17,7 @@ import (
 // ToReadStreamRequest converts request.
 func ToReadStreamRequest(request api.ReadStreamRequest) *pb.ReadStreamRequest {
 	return &pb.ReadStreamRequest{
-		Stream: request.Stream, FromVersion: int64(request.From), Backward: request.Backward,
+		Stream: request.Stream, FromVersion: new(int64(request.ResolveFrom())), Backward: request.Backward,
 		Limit: int64(request.Limit), Stale: request.Stale, Wait: request.Wait, MinPosition: uint64(request.MinPosition),
 		Generation: (*uint64)(request.Generation), FoundingId: (*string)(request.FoundingID),
 	}
@@ -26,7 +26,7 @@ func ToReadStreamRequest(request api.ReadStreamRequest) *pb.ReadStreamRequest {
 // FromReadStreamRequest converts message.
 func FromReadStreamRequest(message *pb.ReadStreamRequest) api.ReadStreamRequest {
 	return api.ReadStreamRequest{
-		Stream: message.Stream, From: api.Version(message.FromVersion), Backward: message.Backward,
+		Stream: message.Stream, From: (*api.Version)(message.FromVersion), Backward: message.Backward,
 		Limit: int(message.Limit), Stale: message.Stale, Wait: message.Wait, MinPosition: api.Position(message.MinPosition),
 		Generation: (*api.Generation)(message.Generation), FoundingID: (*api.FoundingID)(message.FoundingId),
 	}

@@ -74,7 +74,7 @@ func TestReaderBetweenPagesContinuesAfterAResolvedForkOnlyInTheSharedPrefix(t *t
 		shared = append(shared, stallReader(t, events, sharedEventCount))
 	}
 	diverged = append(diverged,
-		stallReader(t, api.ReadStreamEvents(t.Context(), store, api.ReadStreamRequest{Stream: forkedStream, From: api.StreamEnd, Backward: true, Limit: 1}), 1),
+		stallReader(t, api.ReadStreamEvents(t.Context(), store, api.ReadStreamRequest{Stream: forkedStream, From: new(api.StreamEnd), Backward: true, Limit: 1}), 1),
 		stallReader(t, api.ReplayEvents(t.Context(), store, api.ReadEventsRequest{Realm: "site-01", Backward: true, Limit: 1}), 1))
 
 	local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
@@ -121,7 +121,7 @@ func TestSubscriptionThatReconnectsAfterAResolvedForkIsRefused(t *testing.T) {
 		stallAfterFirstPage(t, api.ReplayPages(ctx, store, api.ReadEventsRequest{Realm: "site-01", Wait: true})),
 		stallAfterFirstPage(t, api.ReplayPages(ctx, store, api.ReadEventsRequest{Realm: "site-01", Wait: true, After: head})),
 		stallAfterFirstPage(t, api.ReadStreamPages(ctx, store, api.ReadStreamRequest{Stream: forkedStream, Wait: true})),
-		stallAfterFirstPage(t, api.ReadStreamPages(ctx, store, api.ReadStreamRequest{Stream: forkedStream, Wait: true, From: forkedEventCount})),
+		stallAfterFirstPage(t, api.ReadStreamPages(ctx, store, api.ReadStreamRequest{Stream: forkedStream, Wait: true, From: new(api.Version(forkedEventCount))})),
 	}
 	local.requireSuccess("hq", "replay", "--realm", "site-01", "--consumer", "opened")
 	consumer, err := client.OpenConsumer(ctx, store, "opened", api.ReadEventsRequest{Realm: "site-01", Wait: true})

@@ -113,7 +113,7 @@ func TestCommitTimesIgnoreALeaderClockThatIsAYearOff(t *testing.T) {
 			// A commit time that is merely clamped at its previous value stays below this bound.
 			earliest := time.Now().Add(time.Second)
 			harness.WaitUntil(t, func(context.Context) error {
-				request := api.ReadStreamRequest{Stream: "hq/progress", From: realm.requireProgress()}
+				request := api.ReadStreamRequest{Stream: "hq/progress", From: new(realm.requireProgress())}
 				if commitTime := requireAnswer(t, realm.store.ReadStream, request).Events[0].Time; commitTime.Before(earliest) {
 					return fmt.Errorf("commit time %v has not reached %v", commitTime, earliest)
 				}

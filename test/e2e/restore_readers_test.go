@@ -33,7 +33,7 @@ func TestOpenReadersFailAfterTheConnectedRealmIsReplaced(t *testing.T) {
 			readers := map[string]func() error{
 				"realm":          stallAfterFirstPage(t, api.ReplayPages(ctx, store, api.ReadEventsRequest{Realm: "site-01", Wait: true})),
 				"stream":         stallAfterFirstPage(t, api.ReadStreamPages(ctx, store, api.ReadStreamRequest{Stream: forkedStream, Wait: true})),
-				"stream at head": stallAfterFirstPage(t, api.ReadStreamPages(ctx, store, api.ReadStreamRequest{Stream: forkedStream, Wait: true, From: forkedEventCount})),
+				"stream at head": stallAfterFirstPage(t, api.ReadStreamPages(ctx, store, api.ReadStreamRequest{Stream: forkedStream, Wait: true, From: new(api.Version(forkedEventCount))})),
 				"merged":         stallAfterFirstPage(t, api.ReplayPages(ctx, unaryStore, api.ReadEventsRequest{Limit: sharedEventCount + 1, Filter: filter})),
 				"merged at head": stallAfterFirstPage(t, api.ReplayPages(ctx, unaryStore, api.ReadEventsRequest{Wait: true, After: head, Filter: filter})),
 			}

@@ -66,7 +66,7 @@ func TestSubscriptionResumesOnALaggingNodeWithoutAGapOrRepeat(t *testing.T) {
 		outcome := startAppend(t.Context(), realm.store, newAppendOfIDs(stream, seen.LastVersion, "c", "d"))
 		receiveEvent := subscribe(t, driver.ReadEvents, api.ReadEventsRequest{After: api.Cursor(seen.Position), Wait: true})
 		if index >= 2 {
-			receiveEvent = subscribe(t, driver.ReadStream, api.ReadStreamRequest{Stream: stream, From: seen.LastVersion + 1, Wait: true})
+			receiveEvent = subscribe(t, driver.ReadStream, api.ReadStreamRequest{Stream: stream, From: new(seen.LastVersion + 1), Wait: true})
 		}
 		require.Equal(t, []string{"c", "d"}, []string{receiveEvent().ID, receiveEvent().ID})
 		require.NoError(t, (<-outcome).err)

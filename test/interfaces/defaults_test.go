@@ -4,6 +4,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/kolvana/realmlog/api"
+	pb "github.com/kolvana/realmlog/api/realmlogv1"
 )
 
 func TestTimeFiltersDoNotMakeAConsumerSkipEvents(t *testing.T) {
@@ -25,4 +30,27 @@ func TestEmptyEventIDFlagIsRefused(t *testing.T) {
 	local, _ := startSingleNode(t)
 	require.Contains(t, local.RunCommand("hq", "append", "hq/a", "--type=Opened", "--data={}", "--id=").Stderr, "event id is required")
 	require.NotContains(t, local.RunCommand("hq", "streams").Stdout, "hq/a")
+}
+
+func TestBackwardStreamReadWithoutAStartBeginsAtTheNewestEvent(t *testing.T) {
+	t.Parallel()
+	local, node := startSingleNode(t)
+	node.post(t, "/v1/streams/hq/a", formatAppend(0, 3, "0"))
+	var versions []api.Version
+	for event, err := range api.ReadStreamEvents(t.Context(), local.NewClient("hq"), api.ReadStreamRequest{Stream: "hq/a", Backward: true, Limit: 1}) {
+		require.NoError(t, err)
+		require.NotContains(t, versions, event.Version)
+		versions = append(versions, event.Version)
+	}
+	require.Equal(t, []api.Version{2, 1, 0}, versions)
+	require.Contains(t, local.RunCommand("hq", "read", "hq/a", "--backward", "--from=0", "--limit=1").Stdout, "hq/a@0")
+
+	connection, err := grpc.NewClient(local.Node("hq-1").GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	for expectedVersion, from := range map[int64]*int64{2: nil, 0: new(int64(0))} {
+		page, err := pb.NewStoreClient(connection).ReadStream(t.Context(), &pb.ReadStreamRequest{Stream: "hq/a", FromVersion: from, Backward: true})
+		require.NoError(t, err)
+		require.Equal(t, expectedVersion, page.Events[0].Version)
+	}
 }

@@ -107,7 +107,7 @@ func TestConsumerResumesAfterAKillAndIgnoresCursorEvents(t *testing.T) {
 	for round, signal := range []os.Signal{os.Kill, os.Interrupt, os.Interrupt} {
 		consumer := harness.StartCommand(t, "replay", "--endpoint", string(node), "--follow", "--json", "--after=1", "--consumer=warehouse")
 		position := node.post(t, "/v1/streams/hq/a", formatAppend(round*3, 3, "0")).Position
-		saved, err := store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/consumer/warehouse", From: api.Version(round), Wait: true})
+		saved, err := store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/consumer/warehouse", From: new(api.Version(round)), Wait: true})
 		require.NoError(t, err)
 		require.Regexp(t, fmt.Sprintf(`^{"cursor":%d,"event_time":"[^"]+"}$`, position), string(saved.Events[0].Data))
 		consumer.SendSignal(signal)

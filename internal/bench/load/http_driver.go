@@ -125,11 +125,12 @@ func (d *HTTPDriver) ReadEvents(ctx context.Context, request api.ReadEventsReque
 
 // ReadStream implements Driver.
 func (d *HTTPDriver) ReadStream(ctx context.Context, request api.ReadStreamRequest) iter.Seq2[api.Event, error] {
-	query := url.Values{"from": {fmt.Sprint(request.From)}}
+	from := request.ResolveFrom()
+	query := url.Values{"from": {fmt.Sprint(from)}}
 	return d.read(ctx, "/v1/streams/"+request.Stream, query, request.Wait, func(page *httpAnswer) bool {
-		request.From += api.Version(len(page.Events))
-		query.Set("from", fmt.Sprint(request.From))
-		return len(page.Events) > 0 && request.From <= page.LastVersion
+		from += api.Version(len(page.Events))
+		query.Set("from", fmt.Sprint(from))
+		return len(page.Events) > 0 && from <= page.LastVersion
 	})
 }
 

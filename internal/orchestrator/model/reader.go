@@ -28,7 +28,7 @@ func (r Reader) ReadPage(request api.ReadStreamRequest) (api.StreamPage, error) 
 
 // ReadEvent returns the last event of stream with at most the given version, which may be api.StreamEnd.
 func (r Reader) ReadEvent(stream string, version api.Version) (event api.Event, found bool, err error) {
-	page, err := r.ReadPage(api.ReadStreamRequest{Stream: stream, From: version, Backward: true, Limit: 1})
+	page, err := r.ReadPage(api.ReadStreamRequest{Stream: stream, From: new(version), Backward: true, Limit: 1})
 	if len(page.Events) == 0 {
 		return api.Event{Version: api.NoStream}, false, err
 	}
@@ -43,7 +43,7 @@ func (r Reader) Exists(stream string) (bool, error) {
 
 // VisitEvents calls visit for the events of stream from the given version, until it returns false or an error.
 func (r Reader) VisitEvents(stream string, from api.Version, visit func(api.Event) (bool, error)) error {
-	for request := (api.ReadStreamRequest{Stream: stream, From: from, FoundingID: new(api.CurrentFounding)}); ; {
+	for request := (api.ReadStreamRequest{Stream: stream, From: new(from), FoundingID: new(api.CurrentFounding)}); ; {
 		page, err := r.ReadPage(request)
 		for _, event := range page.Events {
 			if continues, err := visit(event); !continues || err != nil {

@@ -70,7 +70,7 @@ func (s *Scheduler) readUnimported(stream string) (api.StreamPage, error) {
 		}
 		// Imports are idempotent, so another history is read from its start.
 		if !isOtherHistory(*current, imported) {
-			request.From, request.Generation = imported.Version+1, &current.Generation
+			request.From, request.Generation = new(imported.Version+1), &current.Generation
 		}
 	}
 	return s.environment.Reader.ReadPage(request)
@@ -78,7 +78,7 @@ func (s *Scheduler) readUnimported(stream string) (api.StreamPage, error) {
 
 // readImportCursor returns the last event of stream with at most the given version, and its cursor, or else nil.
 func (s *Scheduler) readImportCursor(stream string, version api.Version) (api.Event, *model.StreamImported, error) {
-	page, err := s.environment.Reader.ReadPage(api.ReadStreamRequest{Stream: stream, From: version, Backward: true, Limit: 1})
+	page, err := s.environment.Reader.ReadPage(api.ReadStreamRequest{Stream: stream, From: new(version), Backward: true, Limit: 1})
 	if len(page.Events) == 0 {
 		return api.Event{}, nil, err
 	}

@@ -172,7 +172,7 @@ func (s *simulation) stepProcess(j *job) {
 		}
 	}
 	if j.hasProcess && s.observer.Runs[j.run.ID] == nil {
-		page, err := s.store.ReadStream(s.t.Context(), api.ReadStreamRequest{Stream: model.KindRun.Stream(realm, j.run.ID), From: api.StreamEnd, Backward: true})
+		page, err := s.store.ReadStream(s.t.Context(), api.ReadStreamRequest{Stream: model.KindRun.Stream(realm, j.run.ID), Backward: true})
 		require.NoError(s.t, err)
 		require.NotRegexp(s.t, model.ReasonLeaseExpired+"|"+model.ReasonNotStarted, string(page.Events[0].Data), "a process outlived its lease")
 	}

@@ -134,7 +134,7 @@ func (w *worker) serveAssignments(ctx context.Context) error {
 	// The end of the queue is read first, so that no assignment after the registration is missed.
 	queue := api.ReadStreamRequest{Stream: model.KindQueue.Stream(w.realm, w.Name), Limit: 1}
 	if page, err := retryCall(ctx, func() (api.StreamPage, error) { return w.Store.ReadStream(ctx, queue) }); err == nil {
-		queue.From = page.LastVersion + 1
+		queue.From = new(page.LastVersion + 1)
 	} else if api.CodeOf(err) != api.CodeNotFound {
 		return err
 	}
@@ -146,12 +146,12 @@ func (w *worker) serveAssignments(ctx context.Context) error {
 	group.Go(func() error {
 		return w.followStream(ctx, registration.Stream, registration.LastVersion+1, w.handleWorkerEvent)
 	})
-	group.Go(func() error { return w.followStream(ctx, queue.Stream, queue.From, w.handleQueueEvent) })
+	group.Go(func() error { return w.followStream(ctx, queue.Stream, queue.ResolveFrom(), w.handleQueueEvent) })
 	return group.Wait()
 }
 
 func (w *worker) followStream(ctx context.Context, stream string, from api.Version, handle func(context.Context, api.Event) error) error {
-	for event, err := range api.SubscribeStream(ctx, w.Store, api.ReadStreamRequest{Stream: stream, From: from}) {
+	for event, err := range api.SubscribeStream(ctx, w.Store, api.ReadStreamRequest{Stream: stream, From: new(from)}) {
 		if err == nil {
 			err = handle(ctx, event)
 		}

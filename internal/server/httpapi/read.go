@@ -37,10 +37,7 @@ func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) 
 		Stale:       parameters.takeStale(),
 		MinPosition: api.Position(parameters.takeNumber("min_position", 0)),
 	}
-	if selection.Backward {
-		selection.From = api.StreamEnd
-	}
-	selection.From = api.Version(parameters.takeNumber("from", int64(selection.From)))
+	selection.From = new(api.Version(parameters.takeNumber("from", int64(selection.ResolveFrom()))))
 	if acceptsEventStream(request) {
 		return h.subscribeToStream(writer, request, parameters, selection)
 	}

@@ -52,13 +52,13 @@ func parseLastEventID(request *http.Request, parameters *query, isBackward bool)
 // resumeStream moves selection behind the event of id.
 func (id lastEventID) resumeStream(ctx context.Context, store api.Store, selection *api.ReadStreamRequest) error {
 	if id.text != "" {
-		selection.Generation, selection.From = id.generation, api.Version(id.number+1)
+		selection.Generation, selection.From = id.generation, new(api.Version(id.number+1))
 	}
 	if !id.hasChecksum {
 		return nil
 	}
 	page, err := store.ReadStream(ctx, api.ReadStreamRequest{
-		Stream: selection.Stream, From: api.Version(id.number), Limit: 1,
+		Stream: selection.Stream, From: new(api.Version(id.number)), Limit: 1,
 		Stale: selection.Stale, Wait: selection.Stale, FoundingID: new(api.CurrentFounding),
 	})
 	if err != nil && api.CodeOf(err) != api.CodeNotFound {

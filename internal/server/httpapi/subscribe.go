@@ -41,7 +41,7 @@ func (h *handler) subscribeToStream(writer http.ResponseWriter, request *http.Re
 	if err != nil && api.CodeOf(err) != api.CodeNotFound {
 		return err
 	}
-	if page.Sealed && selection.From > page.LastVersion {
+	if page.Sealed && selection.ResolveFrom() > page.LastVersion {
 		// This status tells an EventSource not to reconnect.
 		writer.WriteHeader(http.StatusNoContent)
 		return nil

@@ -11,7 +11,7 @@ func (r *readCall) serveStream() error {
 	selection := r.options.GetStream()
 	request := api.ReadStreamRequest{
 		Stream: r.names.parseName(string(selection.GetStreamIdentifier().GetStreamName())),
-		From:   fromRevision(selection.GetRevision()), Backward: r.isBackward, Limit: r.selectPageLimit(),
+		From:   new(fromRevision(selection.GetRevision())), Backward: r.isBackward, Limit: r.selectPageLimit(),
 	}
 	// "Not found" is true of a stream's metadata, but would hide that a projection does not run.
 	if _, name := api.SplitStream(request.Stream); hasMarker(request.Stream, systemMarker) && !hasMarker(request.Stream, metadataMarker) && name != realmStreamName {
@@ -21,7 +21,7 @@ func (r *readCall) serveStream() error {
 		return r.subscribeToStream(request)
 	}
 	if selection.GetEnd() != nil {
-		request.From = api.StreamEnd
+		request.From = new(api.StreamEnd)
 	}
 	err := r.sendStream(&request)
 	if api.CodeOf(err) == api.CodeNotFound {
@@ -53,7 +53,7 @@ func (r *readCall) sendStream(request *api.ReadStreamRequest) error {
 // subscribeToStream finds the end before it confirms, so that no event appended after the confirmation is skipped.
 func (r *readCall) subscribeToStream(request api.ReadStreamRequest) error {
 	_, isResumed := r.options.GetStream().GetRevisionOption().(*streams.ReadReq_Options_StreamOptions_Revision)
-	end, err := r.backend.ReadStream(r.ctx, api.ReadStreamRequest{Stream: request.Stream, From: api.StreamEnd, FoundingID: new(api.CurrentFounding)})
+	end, err := r.backend.ReadStream(r.ctx, api.ReadStreamRequest{Stream: request.Stream, From: new(api.StreamEnd), FoundingID: new(api.CurrentFounding)})
 	if api.CodeOf(err) == api.CodeNotFound {
 		end.LastVersion = api.NoStream
 	} else if err != nil {
@@ -61,11 +61,11 @@ func (r *readCall) subscribeToStream(request api.ReadStreamRequest) error {
 	}
 	switch realm, _ := api.SplitStream(request.Stream); {
 	case r.options.GetStream().GetEnd() != nil:
-		request.From, request.Generation = end.LastVersion+1, &end.Generation
-	case isResumed && request.From > end.LastVersion && realm == string(r.names):
-		return api.Errorf(api.CodeFailedPrecondition, "stream %q has no revision %d: the realm may have been restored or founded again; subscribe again from the start", request.Stream, request.From)
+		request.From, request.Generation = new(end.LastVersion+1), &end.Generation
+	case isResumed && request.ResolveFrom() > end.LastVersion && realm == string(r.names):
+		return api.Errorf(api.CodeFailedPrecondition, "stream %q has no revision %d: the realm may have been restored or founded again; subscribe again from the start", request.Stream, request.ResolveFrom())
 	case isResumed:
-		request.From++
+		request.From = new(request.ResolveFrom() + 1)
 	}
 	if err := r.sendConfirmation(); err != nil {
 		return err
@@ -78,8 +78,8 @@ func (r *readCall) followStream(request api.ReadStreamRequest) error {
 		return err
 	}
 	caughtUp := &streams.ReadResp_CaughtUp{}
-	if request.From > 0 {
-		caughtUp.StreamRevision = new(int64(request.From - 1))
+	if request.ResolveFrom() > 0 {
+		caughtUp.StreamRevision = new(int64(request.ResolveFrom() - 1))
 	}
 	if err := r.sendCaughtUp(caughtUp); err != nil {
 		return err

@@ -82,7 +82,7 @@ func (s *subscription) ReadStream(ctx context.Context, request api.ReadStreamReq
 		page, err = s.Store.ReadStream(ctx, request)
 		return err
 	})
-	s.recordPage(len(page.Events), request.From > page.LastVersion-api.Version(len(page.Events)), request.Stale, err)
+	s.recordPage(len(page.Events), request.ResolveFrom() > page.LastVersion-api.Version(len(page.Events)), request.Stale, err)
 	return page, err
 }
 

@@ -80,7 +80,7 @@ func loadIncarnations(log *storage.Log, realm string, first api.Version, limit a
 	if limit == 0 {
 		return nil, nil
 	}
-	page, err := log.ReadStream(api.ReadStreamRequest{Stream: realm + realmStreamSuffix, From: first, Limit: api.MaxPageEvents}, limit)
+	page, err := log.ReadStream(api.ReadStreamRequest{Stream: realm + realmStreamSuffix, From: new(first), Limit: api.MaxPageEvents}, limit)
 	if err != nil {
 		return nil, err
 	}

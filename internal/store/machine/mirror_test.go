@@ -236,6 +236,6 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 			require.Equal(t, code, api.CodeOf(err), "%+v", request)
 		}
 	}
-	_, err := view.ReadStream(api.ReadStreamRequest{Stream: "hq/sensor-0", From: -1})
+	_, err := view.ReadStream(api.ReadStreamRequest{Stream: "hq/sensor-0", From: new(api.Version(-1))})
 	require.Equal(t, api.CodeInvalidArgument, api.CodeOf(err))
 }

@@ -16,8 +16,8 @@ func ResolveStreamRequest(request *api.ReadStreamRequest) (err error) {
 	if err := api.ValidateStream(request.Stream); err != nil {
 		return err
 	}
-	if request.From < 0 {
-		return api.Errorf(api.CodeInvalidArgument, "from %d must not be negative", request.From)
+	if request.ResolveFrom() < 0 {
+		return api.Errorf(api.CodeInvalidArgument, "from %d must not be negative", request.ResolveFrom())
 	}
 	request.Limit, err = api.ResolvePageLimit(request.Limit)
 	return err

@@ -16,11 +16,11 @@ func (v *View) Generation(name string) api.Generation {
 // CheckStreamGeneration returns an error unless request can continue in the current generation.
 func (v *View) CheckStreamGeneration(request *api.ReadStreamRequest) error {
 	realm, _ := api.SplitStream(request.Stream)
-	if request.Generation == nil && request.From > 0 && !request.Backward && !isCurrentFounding(request.FoundingID) {
+	if request.Generation == nil && request.ResolveFrom() > 0 && !request.Backward && !isCurrentFounding(request.FoundingID) {
 		return v.checkArchives(realm, func(archive *History) (api.Position, error) { return v.findPreviousPosition(archive.Name, request) })
 	}
 	return v.checkGeneration(realm, request.Generation, request.Stale, func(sharedEnd api.Position) (bool, error) {
-		if request.Backward || request.From == 0 {
+		if request.Backward || request.ResolveFrom() == 0 {
 			return !request.Backward, nil
 		}
 		position, err := v.findPreviousPosition(realm, request)
@@ -35,7 +35,7 @@ func (v *View) findPreviousPosition(name string, request *api.ReadStreamRequest)
 		return 0, err
 	}
 	_, stream := api.SplitStream(request.Stream)
-	page, err := found.log.ReadStream(api.ReadStreamRequest{Stream: found.realm + "/" + stream, From: request.From - 1, Limit: 1}, found.committed)
+	page, err := found.log.ReadStream(api.ReadStreamRequest{Stream: found.realm + "/" + stream, From: new(request.ResolveFrom() - 1), Limit: 1}, found.committed)
 	if len(page.Events) == 0 {
 		return 0, err
 	}

@@ -90,7 +90,7 @@ func (v *View) loadRanges(found *source, request *api.ReadEventsRequest) (cursor
 // checkStreamEnd refuses a request that follows a version which a restore has
 // removed. It is the only sign of another history that a bare version can give.
 func (v *View) checkStreamEnd(request *api.ReadStreamRequest, lastVersion api.Version) error {
-	if request.From <= lastVersion+1 || request.From == api.StreamEnd || request.Backward || request.Stale || request.FoundingID != nil {
+	if request.ResolveFrom() <= lastVersion+1 || request.ResolveFrom() == api.StreamEnd || request.Backward || request.Stale || request.FoundingID != nil {
 		return nil
 	}
 	local, err := v.loadFounding()
@@ -98,5 +98,5 @@ func (v *View) checkStreamEnd(request *api.ReadStreamRequest, lastVersion api.Ve
 		return err
 	}
 	return api.Errorf(api.CodeFailedPrecondition, "the read follows version %d, which stream %q does not have, and the realm has been restored; "+
-		`read the stream again from its start, or add founding_id "current" to wait for that version`, request.From-1, request.Stream)
+		`read the stream again from its start, or add founding_id "current" to wait for that version`, request.ResolveFrom()-1, request.Stream)
 }

@@ -118,7 +118,7 @@ func buildPageQuery(limit int, isStale bool) url.Values {
 
 func (h httpStore) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
 	query := buildPageQuery(request.Limit, request.Stale)
-	query.Set("from", fmt.Sprint(request.From))
+	query.Set("from", fmt.Sprint(request.ResolveFrom()))
 	if request.Backward {
 		query.Set("direction", "backward")
 	}

@@ -76,7 +76,7 @@ func (s *Session) readStream(ctx context.Context, random *rand.Rand, local *real
 		read.From, read.Backward, read.Stale = api.StreamEnd, true, read.Stale && !target.traits.IsKurrentDB
 	}
 	operation := s.beginCall(local, target)
-	page, err := target.ReadStream(ctx, api.ReadStreamRequest{Stream: read.Stream, From: read.From, Backward: read.Backward, Limit: read.Limit, Stale: read.Stale})
+	page, err := target.ReadStream(ctx, api.ReadStreamRequest{Stream: read.Stream, From: new(read.From), Backward: read.Backward, Limit: read.Limit, Stale: read.Stale})
 	if api.CodeOf(err) == api.CodeNotFound {
 		page, err = api.StreamPage{LastVersion: api.NoStream}, nil
 	}

@@ -78,19 +78,19 @@ func (c readCheck) readStream(origin *realm) error {
 		request.Stream = h.eventAt(simulation.DrawItem(c.Scheduler, end, 1+api.Position(c.Random.IntN(int(end))))).Stream
 	}
 	positions := h.streams[request.Stream]
-	request.From = api.Version(c.Random.IntN(len(positions) + 1))
+	request.From = new(api.Version(c.Random.IntN(len(positions) + 1)))
 	page, err := c.view.ReadStream(request)
 	if err != nil && api.CodeOf(err) != api.CodeNotFound {
 		return err
 	}
 	visibleCount := int(page.LastVersion) + 1
-	if visibleCount > len(positions) || len(page.Events) != min(request.Limit, max(0, visibleCount-int(request.From))) {
+	if visibleCount > len(positions) || len(page.Events) != min(request.Limit, max(0, visibleCount-int(request.ResolveFrom()))) {
 		c.Failf("gapless: node %s answers %+v with %d events and the last version %d", c.node.Name, request, len(page.Events), page.LastVersion)
 	} else if visibleCount < len(positions) && positions[visibleCount] <= c.minEnds[origin] {
 		c.Failf("linearizable read: node %s ends %s at version %d, although the next was visible before the call", c.node.Name, request.Stream, page.LastVersion)
 	}
 	for index, stored := range page.Events {
-		if c.checkEvent(origin, stored); stored.Stream != request.Stream || stored.Version != request.From+api.Version(index) {
+		if c.checkEvent(origin, stored); stored.Stream != request.Stream || stored.Version != request.ResolveFrom()+api.Version(index) {
 			c.Failf("gapless: node %s answers %+v with %s at index %d", c.node.Name, request, formatEvent(stored), index)
 		}
 	}
