@@ -22,7 +22,7 @@ func ReadAvailableHeapBytes() (uint64, error) {
 }
 
 // SetHeapLimit makes the garbage collector keep the Go heap below
-// ReadAvailableHeapBytes, or up to 3/8 more while most of that is live.
+// ReadAvailableHeapBytes, or up to 3/8 more while most of that is live and the indexes leave room.
 // GOMEMLIMIT overrides it with a fixed limit.
 func SetHeapLimit() {
 	limit, err := memlimit.Set(memlimit.WithRatio(1), memlimit.WithProvider(ReadAvailableHeapBytes))
@@ -36,6 +36,11 @@ func SetHeapLimit() {
 // derivedLimit is the limit from SetHeapLimit, or 0.
 var derivedLimit atomic.Int64
 
+var mappedBytes atomic.Int64
+
+// AddMappedBytes records a change of the memory that the process has mapped outside the Go heap.
+func AddMappedBytes(delta int) { mappedBytes.Add(int64(delta)) }
+
 // readBaseHeapLimit returns the heap limit without the increase by adjustHeapLimit.
 func readBaseHeapLimit() int64 { return cmp.Or(derivedLimit.Load(), debug.SetMemoryLimit(-1)) }
 
@@ -45,7 +50,7 @@ func readBaseHeapLimit() int64 { return cmp.Or(derivedLimit.Load(), debug.SetMem
 func adjustHeapLimit(baseLimit int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	if limit := computeHeapLimit(baseLimit, int64(samples[0].Value.Uint64())); limit != debug.SetMemoryLimit(-1) {
+	if limit := computeHeapLimit(baseLimit, int64(samples[0].Value.Uint64()), mappedBytes.Load()); limit != debug.SetMemoryLimit(-1) {
 		debug.SetMemoryLimit(limit)
 	}
 	// An object without a pointer could share its allocation with a live one.
@@ -53,9 +58,10 @@ func adjustHeapLimit(baseLimit int64) {
 }
 
 // computeHeapLimit rises in few steps, because a change of the limit stops all goroutines.
-// Its highest result and the index filters together take 15/16 of the memory.
-func computeHeapLimit(baseLimit, liveBytes int64) int64 {
-	const maxStepCount = 3
+// It stops where the heap and mappedBytes take 13/16 of the memory, because the heap exceeds its limit in a burst.
+func computeHeapLimit(baseLimit, liveBytes, mappedBytes int64) int64 {
+	const maxStepCount, sharedStepCount = 3, 5
 	step := max(baseLimit/8, 1)
-	return baseLimit + step*min(max(maxStepCount-(baseLimit-liveBytes)/step, 0), maxStepCount)
+	neededCount, freeCount := maxStepCount-(baseLimit-liveBytes)/step, (sharedStepCount*step-mappedBytes)/step
+	return baseLimit + step*max(min(neededCount, freeCount, maxStepCount), 0)
 }

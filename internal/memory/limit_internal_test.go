@@ -11,7 +11,13 @@ import (
 
 func TestHeapLimitRisesInStepsUpToItsMaximum(t *testing.T) {
 	for liveMiB, expectedMiB := range map[int64]int64{0: 1024, 640: 1024, 700: 1152, 800: 1280, 1000: 1408, 5000: 1408} {
-		require.Equal(t, expectedMiB<<20, computeHeapLimit(1<<30, liveMiB<<20), liveMiB)
+		require.Equal(t, expectedMiB<<20, computeHeapLimit(1<<30, liveMiB<<20, 0), liveMiB)
+	}
+}
+
+func TestHeapLimitRisesOnlyIntoMemoryThatIsNotMapped(t *testing.T) {
+	for mappedMiB, expectedMiB := range map[int64]int64{256: 1408, 257: 1280, 512: 1152, 608: 1024, 5000: 1024} {
+		require.Equal(t, expectedMiB<<20, computeHeapLimit(1<<30, 1<<30, mappedMiB<<20), mappedMiB)
 	}
 }
 
@@ -25,6 +31,10 @@ func TestHeapLimitFollowsTheLiveHeap(t *testing.T) {
 	}
 	adjustHeapLimit(baseLimit)
 	live := make([]byte, baseLimit)
+	waitForLimit(baseLimit / 8 * 11)
+	AddMappedBytes(baseLimit)
+	waitForLimit(baseLimit)
+	AddMappedBytes(-baseLimit)
 	waitForLimit(baseLimit / 8 * 11)
 	runtime.KeepAlive(live)
 	waitForLimit(baseLimit)
