@@ -35,7 +35,7 @@ with "id", "type", "data" and, without STREAM, "stream". An interrupted import
 can be run again: stored events are skipped.`,
 		Example: `  realmlog append site-01/sensor-17 --type SensorReading --data '{"temperature_c": 21.4}'
   realmlog append --file events.jsonl`,
-		Args: cobra.MaximumNArgs(1),
+		Args: allowArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			expectedVersion, err := eventjson.ParseExpectedVersion(options.expectedVersion)
 			if err != nil {
@@ -60,13 +60,6 @@ can be run again: stored events are skipped.`,
 	command.MarkFlagsMutuallyExclusive("data", "data-file", "file")
 	command.MarkFlagsMutuallyExclusive("data", "data-file", "raw")
 	return command
-}
-
-func getOptionalArgument(arguments []string) string {
-	if len(arguments) == 0 {
-		return ""
-	}
-	return arguments[0]
 }
 
 // withInput calls use with the file at path, or with standard input for "-".
@@ -111,6 +104,9 @@ func (f appendFlags) buildEvent(command *cobra.Command) (event api.NewEvent, err
 }
 
 func (f appendFlags) appendEvent(command *cobra.Command, stream string, expectedVersion api.Version) error {
+	if stream == "" || f.eventType == "" {
+		return newUsageError(command, "--data and --data-file need a STREAM argument and --type")
+	}
 	event, err := f.buildEvent(command)
 	if err != nil {
 		return err
@@ -138,8 +134,12 @@ func (f appendFlags) importLines(command *cobra.Command, stream string, expected
 	if f.id != "" || f.metadata != "" || f.seal {
 		return errors.New("--id, --metadata and --seal describe one event and need --data or --data-file")
 	}
-	if !command.Flags().Changed("file") && isTerminal(command.InOrStdin()) {
+	// A terminal and /dev/null are character devices.
+	if !command.Flags().Changed("file") && isCharacterDevice(command.InOrStdin()) {
 		return errors.New("nothing to append: pass --data, --data-file or --file, or pipe JSON Lines to standard input")
+	}
+	if stream != "" && extractRealm(stream) == "" {
+		return newUsageError(command, "stream %q must have the form REALM/NAME; pass a file as --file", stream)
 	}
 	clients := &realmClients{command: command, clients: map[string]*client.Client{}}
 	defer clients.close()

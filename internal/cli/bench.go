@@ -73,7 +73,7 @@ func newBenchmarkCommand[Result any](name, summary string, host *bench.Host, mea
 		}
 		return printJSON(command, result)
 	}
-	return &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: run}
+	return &cobra.Command{Use: name, Short: summary, Args: rejectArguments, RunE: run}
 }
 
 func startCPUProfile(command *cobra.Command) (stop func(), err error) {

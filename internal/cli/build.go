@@ -86,10 +86,14 @@ func (r resource[Item]) findRealm(command *cobra.Command, id string) (string, er
 	if err := group.Wait(); err != nil {
 		return "", fmt.Errorf("searching every realm for %s %q, which REALM/ID avoids: %w", r.noun, id, err)
 	}
-	if realms = slices.DeleteFunc(realms, func(realm string) bool { return realm == "" }); len(realms) > 1 {
+	switch realms = slices.DeleteFunc(realms, func(realm string) bool { return realm == "" }); len(realms) {
+	case 0:
+		return "", api.Errorf(api.CodeNotFound, "no realm of the local fleet has %[1]s %[2]q; see `realmlog %[1]s list`", r.noun, id)
+	case 1:
+		return realms[0], nil
+	default:
 		return "", fmt.Errorf("%s %q exists in realms %s; name one as REALM/ID", r.noun, id, strings.Join(realms, ", "))
 	}
-	return getOptionalArgument(realms), nil
 }
 
 func (r resource[Item]) newShowCommand() *cobra.Command {
@@ -175,6 +179,9 @@ func (r resource[Item]) newCreateCommand(summary, example string, create func(co
 		Example: example,
 		Args:    requireArgument("one REALM/PATH (quote a range, so that the shell does not expand it)"),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("timeout") && !wait {
+				return newUsageError(command, "--timeout needs --wait")
+			}
 			id = cmp.Or(id, uuid.NewString())
 			return withClient(command, extractRealm(arguments[0]), func(_ context.Context, builds *client.Client) error {
 				item, err := create(command, builds, id, arguments[0])

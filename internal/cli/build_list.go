@@ -32,7 +32,7 @@ func (l listing[Item]) newCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List " + l.plural,
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			request.Realm = cmp.Or(request.Realm, extractRealm(request.PartitionPrefix))
 			if request.Realm == "" && !isRealmSelected(command) {

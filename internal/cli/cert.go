@@ -30,7 +30,7 @@ func (c *certFlags) newCACommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "ca",
 		Short: "Create the certificate authority of a fleet, once",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if _, err := certs.CreateIssuer(c.directory); err != nil {
 				return err
@@ -101,7 +101,7 @@ func (c *certFlags) newListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
 		Short: "List every issued certificate",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			_, records, err := c.listRecords()
 			if err != nil {

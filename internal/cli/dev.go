@@ -37,7 +37,7 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local fleet of headquarters and sites, with links that can be cut",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 		RunE:  func(command *cobra.Command, _ []string) error { return dev.run(command) },
 	}
 	command.PersistentFlags().StringVar(&dev.controlAddress, "control", cmp.Or(os.Getenv("REALMLOG_CONTROL"), fleet.DefaultControlAddress), "loopback address of the control API ($REALMLOG_CONTROL)")
@@ -67,7 +67,7 @@ func (d *devFlags) newLinkStateCommand(name, summary string, state linkproxy.Sta
 	return &cobra.Command{
 		Use:   name + " REALM",
 		Short: summary,
-		Args:  cobra.ExactArgs(1),
+		Args:  requireArgument("REALM"),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			linkNames, err := fleet.NewControlClient(d.controlAddress).SetLinkStates(command.Context(), arguments[0], state)
 			if err != nil {
@@ -204,7 +204,7 @@ func writeFleetSummary(output io.Writer, local *fleet.Fleet, controlAddress stri
 	fmt.Fprintln(output)
 	writeRow(output, "REALM", "NODES", "WORKERS", "CONSOLE AND HTTP API", "GRPC")
 	for _, realm := range realms[:min(len(realms), maxListedRealms)] {
-		writeRow(output, realm.Name, len(realm.Nodes), len(realm.Workers), realm.Nodes[0].URL("/"), realm.Nodes[0].GRPCAddress)
+		writeRow(output, realm.Name, len(realm.Nodes), len(realm.Workers), realm.Nodes[0].URL(""), realm.Nodes[0].GRPCAddress)
 	}
 	if len(realms) > maxListedRealms {
 		fmt.Fprintf(output, "and %d more sites\n", len(realms)-maxListedRealms)

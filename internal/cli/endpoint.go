@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
@@ -19,20 +20,32 @@ import (
 	"github.com/kolvana/realmlog/internal/fleet"
 )
 
-const (
-	// defaultFleetRealm mirrors every other realm of a local fleet.
-	defaultFleetRealm   = "hq"
-	fleetRequestTimeout = 5 * time.Second
-)
+const fleetRequestTimeout = 5 * time.Second
 
-// addClientFlags defines the flags that every client command inherits from root.
-func addClientFlags(root *cobra.Command) {
-	flags := root.PersistentFlags()
+// addClientFlags defines the flags that every client command inherits from the root command.
+func addClientFlags(flags *pflag.FlagSet) {
 	flags.String("endpoint", "", "comma-separated gRPC or HTTP addresses of one realm's nodes (default: $REALMLOG_ENDPOINT, else the local fleet)")
 	flags.String("via", "", "`realm` of the local fleet to connect to (default: the realm that the command names, else hq)")
 	flags.Bool("no-discovery", os.Getenv("REALMLOG_NO_DISCOVERY") == "1", "use only the given endpoints, not the realm's other nodes (or REALMLOG_NO_DISCOVERY=1)")
-	flags.Bool("json", false, "print JSON")
 	addCredentialFlags(flags)
+}
+
+// rejectClientFlags hides and refuses the flags of addClientFlags in command and its
+// subcommands, which would otherwise ignore them: `serve --cert` must not seem to enable TLS.
+func rejectClientFlags(command *cobra.Command) *cobra.Command {
+	var clientFlags pflag.FlagSet
+	addClientFlags(&clientFlags)
+	clientFlags.VisitAll(func(flag *pflag.Flag) { flag.Hidden = true })
+	command.PersistentFlags().AddFlagSet(&clientFlags)
+	command.PersistentPreRunE = func(command *cobra.Command, _ []string) (err error) {
+		clientFlags.VisitAll(func(flag *pflag.Flag) {
+			if flag.Changed {
+				err = newUsageError(command, "--%s applies only to commands that connect to a realm as a client", flag.Name)
+			}
+		})
+		return err
+	}
+	return command
 }
 
 // readEndpoints returns the addresses in --endpoint or REALMLOG_ENDPOINT, if any.
@@ -47,7 +60,7 @@ func isRealmSelected(command *cobra.Command) bool {
 }
 
 // resolveEndpoints returns readEndpoints or else nodes of the local fleet: those
-// of --via, of realm if the fleet has it, or of defaultFleetRealm.
+// of --via, of realm if the fleet has it, or of headquarters, which mirrors every other realm.
 func resolveEndpoints(command *cobra.Command, realm string) ([]string, error) {
 	via, _ := command.Flags().GetString("via")
 	switch endpoints := readEndpoints(command); {
@@ -63,7 +76,7 @@ func resolveEndpoints(command *cobra.Command, realm string) ([]string, error) {
 		return nil, err
 	}
 	if endpointsByRealm[realm] == nil {
-		realm = defaultFleetRealm
+		realm = fleet.HQ
 	}
 	if realm = cmp.Or(via, realm); endpointsByRealm[realm] == nil {
 		return nil, fmt.Errorf("the local fleet has no realm %q, only %s", realm, strings.Join(slices.Sorted(maps.Keys(endpointsByRealm)), ", "))
@@ -119,9 +132,21 @@ func connectClient(command *cobra.Command, realm string) (*client.Client, error)
 		return nil, err
 	}
 	if err := connection.Connect(command.Context()); err != nil {
-		return nil, errors.Join(err, connection.Close())
+		return nil, errors.Join(explainConnectionError(command, err), connection.Close())
 	}
 	return connection, nil
+}
+
+// explainConnectionError adds the usual causes to the error of a first request that no node answered.
+func explainConnectionError(command *cobra.Command, err error) error {
+	if api.CodeOf(err) != api.CodeUnavailable || len(readEndpoints(command)) == 0 {
+		return err
+	}
+	advice := "nodes with TLS need --ca"
+	if ca := readLogin(command).CA; ca != "" {
+		advice = "they must use TLS with the CA in " + ca
+	}
+	return fmt.Errorf("%w; check that the endpoints are gRPC or HTTP addresses of running nodes; %s", err, advice)
 }
 
 // withClient calls use with the result of connectClient.

@@ -21,7 +21,7 @@ func newGreenhouseCommand() *cobra.Command {
 		&cobra.Command{
 			Use:   "jobs",
 			Short: "Print the job file",
-			Args:  cobra.NoArgs,
+			Args:  rejectArguments,
 			RunE: func(command *cobra.Command, _ []string) error {
 				_, err := io.WriteString(command.OutOrStdout(), greenhouse.JobFile)
 				return err
@@ -39,7 +39,7 @@ func newGreenhouseJobCommand[Output any](name, summary string, job greenhouse.Jo
 	return &cobra.Command{
 		Use:   name,
 		Short: "Job: " + summary,
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if os.Getenv("REALMLOG_PARTITION") == "" {
 				return fmt.Errorf("REALMLOG_PARTITION is not set: a worker runs the job %s; request it with `realmlog want create`", name)

@@ -18,7 +18,7 @@ func newInitCommand() *cobra.Command {
 		Use:     "init",
 		Short:   "Found a realm whose nodes are all running and empty",
 		Example: "  realmlog init --endpoint 10.0.1.11:7401\n  realmlog init --config /etc/realmlog/node.yaml",
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			endpoints, err := selectInitEndpoints(command, configPath)
 			if err != nil {
@@ -31,7 +31,7 @@ func newInitCommand() *cobra.Command {
 			defer admin.Close()
 			status, err := admin.Status(command.Context())
 			if err != nil {
-				return err
+				return explainConnectionError(command, err)
 			}
 			if err := admin.Init(command.Context()); err != nil {
 				return err

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -51,7 +50,7 @@ func newJobApplyCommand() *cobra.Command {
 		Example: "  realmlog job apply jobs.yaml",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if paths = append(paths, arguments...); len(paths) == 0 {
-				return errors.New("expected a job FILE")
+				return newUsageError(command, "expected a job FILE")
 			}
 			for _, path := range paths {
 				content, err := readInput(command, path, maxJobFileBytes)

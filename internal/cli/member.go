@@ -10,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/fleet"
 )
 
 func newMemberCommand() *cobra.Command {
@@ -27,7 +28,7 @@ func newMemberListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
 		Short: "List the nodes of a realm",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return withClient(command, "", func(ctx context.Context, admin *client.Client) error {
 				status, err := admin.Status(ctx)
@@ -53,7 +54,7 @@ func newMemberAddCommand() *cobra.Command {
 		Args:  requireArgument("NAME"),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			member.Name, member.Learner = arguments[0], true
-			return withClient(command, "", func(ctx context.Context, admin *client.Client) error {
+			return withClient(command, fleet.ExtractRealmName(member.Name), func(ctx context.Context, admin *client.Client) error {
 				if err := admin.AddMember(ctx, member); err != nil {
 					return err
 				}
@@ -76,7 +77,7 @@ func newMemberRemoveCommand() *cobra.Command {
 		Short: "Remove a node from its realm",
 		Args:  requireArgument("NAME"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return withClient(command, "", func(_ context.Context, admin *client.Client) error {
+			return withClient(command, fleet.ExtractRealmName(arguments[0]), func(_ context.Context, admin *client.Client) error {
 				return removeMember(command, admin, arguments[0], dryRun)
 			})
 		},

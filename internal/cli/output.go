@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"strconv"
 	"strings"
@@ -97,13 +98,17 @@ func isTerminal(stream any) bool {
 	return ok && term.IsTerminal(int(file.Fd()))
 }
 
-func isRegularFile(stream any) bool {
+func isRegularFile(stream any) bool { return hasFileType(stream, 0) }
+
+func isCharacterDevice(stream any) bool { return hasFileType(stream, fs.ModeDevice|fs.ModeCharDevice) }
+
+func hasFileType(stream any, fileType fs.FileMode) bool {
 	file, ok := stream.(*os.File)
 	if !ok {
 		return false
 	}
 	info, err := file.Stat()
-	return err == nil && info.Mode().IsRegular()
+	return err == nil && info.Mode().Type() == fileType
 }
 
 func formatLastContact(lastContact *time.Time) string {

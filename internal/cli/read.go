@@ -54,7 +54,7 @@ func newStreamsCommand() *cobra.Command {
 		Use:     "streams [PREFIX]",
 		Short:   "List streams; PREFIX includes the realm",
 		Example: "  realmlog streams site-01/sensor-",
-		Args:    cobra.MaximumNArgs(1),
+		Args:    allowArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request.Prefix = getOptionalArgument(arguments)
 			return withClient(command, extractRealm(request.Prefix), func(_ context.Context, store *client.Client) error {

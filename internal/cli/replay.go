@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -24,14 +25,18 @@ func newReplayCommand() *cobra.Command {
 		Short: "Print the events of one realm, or of all realms in the merged order",
 		Example: `  realmlog replay --realm site-01 --since 1h
   realmlog replay --type SensorReading --follow --consumer warehouse --json`,
-		Args: cobra.NoArgs,
+		Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			request.Backward, request.Limit, request.Stale = printer.backward, printer.selectPageLimit(), printer.stale
 			request.Wait, request.MinPosition = printer.follow, api.Position(printer.minPosition)
 			request.Generation, request.FoundingID = printer.requiredGeneration, printer.foundingID
 			return withClient(command, request.Realm, func(ctx context.Context, store *client.Client) error {
 				if !command.Flags().Changed("consumer") {
-					return printer.printReplay(api.ReplayPages(ctx, store, request), func(api.Event) {})
+					err := printer.printReplay(api.ReplayPages(ctx, store, request), func(api.Event) {})
+					if err == nil && printer.printedCount == 0 {
+						return checkPrefixRealm(ctx, store, request)
+					}
+					return err
 				}
 				consumer, err := client.OpenConsumer(ctx, store, consumerName, request)
 				if err != nil {
@@ -53,6 +58,18 @@ func newReplayCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("consumer", "backward")
 	command.MarkFlagsMutuallyExclusive("follow", "until")
 	return command
+}
+
+// checkPrefixRealm explains an empty replay of the merged order whose stream prefix starts with an unknown realm.
+func checkPrefixRealm(ctx context.Context, store api.Store, request api.ReadEventsRequest) error {
+	prefix := request.Filter.StreamPrefix
+	if request.Realm != "" || request.Wait || extractRealm(prefix) == "" {
+		return nil
+	}
+	if _, err := store.ListStreams(ctx, api.ListStreamsRequest{Prefix: prefix, Limit: 1, Stale: request.Stale}); api.CodeOf(err) == api.CodeUnknownRealm {
+		return fmt.Errorf("--stream-prefix %q must start with a realm: %w", prefix, err)
+	}
+	return nil
 }
 
 func newTimeParser(target *time.Time) func(string) error {

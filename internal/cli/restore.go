@@ -33,7 +33,7 @@ func newRestoreCommand() *cobra.Command {
 			"incarnation at the end of the backup or mirror; " + restoreWarning + ".",
 		Example: "  realmlog restore --endpoint 10.0.1.11:7401 --from-mirror hq-1:7401\n" +
 			"  realmlog restore --endpoint 10.0.1.11:7401 site-01.backup --dry-run",
-		Args: cobra.MaximumNArgs(1),
+		Args: allowArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if (len(arguments) == 1) == (len(restore.mirrorEndpoints) > 0) {
 				return errors.New("pass either a backup FILE or --from-mirror")
@@ -135,6 +135,9 @@ func (r *restoration) restoreFromMirror(ctx context.Context, state api.RestoreTa
 	}
 	defer source.Close()
 	fence, err := source.FenceMirror(ctx, api.FenceRequest{Realm: state.Realm, DryRun: true})
+	if api.CodeOf(err) == api.CodeUnauthenticated {
+		return fence, fmt.Errorf("%w; pass an admin's certificate for the realm of --from-mirror as --mirror-cert", err)
+	}
 	if err != nil || r.isDryRun {
 		return fence, err
 	}

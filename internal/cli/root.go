@@ -28,41 +28,38 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "realmlog",
 		Short:         "A replicated event store and build orchestrator for sites with unreliable uplinks",
+		Example:       "  realmlog dev --demo    # start a local fleet\n  realmlog status        # in another terminal",
+		Version:       readRelease(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
+		// The flags of a misspelled subcommand are unknown to its parent.
+		if arguments := command.Flags().Args(); command.HasSubCommands() && len(arguments) > 0 {
+			return rejectArguments(command, arguments)
+		}
+		return newUsageError(command, "%w", err)
 	})
-	addClientFlags(root)
-	root.AddCommand(
-		newServeCommand(),
-		newDevCommand(),
-		newBenchCommand(),
-		newInitCommand(),
-		newAppendCommand(),
-		newReadCommand(),
-		newReplayCommand(),
-		newStreamsCommand(),
-		newStatusCommand(),
-		newMemberCommand(),
-		newCertCommand(),
-		newUserCommand(),
-		newVerifyCommand(),
-		newBackupCommand(),
-		newRestoreCommand(),
-		newForkCommand(),
-		newWorkerCommand(),
-		newJobCommand(),
-		newWantCommand(),
-		newRunCommand(),
-		newPartitionCommand(),
-		newTaintCommand(),
-		newBackfillCommand(),
-		newGreenhouseCommand(),
-		newVersionCommand(),
-	)
+	root.PersistentFlags().Bool("json", false, "print JSON")
+	addClientFlags(root.PersistentFlags())
+	addHelpSection(root, "Events:", newAppendCommand(), newReadCommand(), newReplayCommand(), newStreamsCommand())
+	addHelpSection(root, "Builds:", newJobCommand(), newWantCommand(), newRunCommand(), newPartitionCommand(),
+		newTaintCommand(), newBackfillCommand(), newWorkerCommand())
+	addHelpSection(root, "Realms:", rejectClientFlags(newServeCommand()), newInitCommand(), newStatusCommand(), newMemberCommand(),
+		newVerifyCommand(), newBackupCommand(), newRestoreCommand(), newForkCommand())
+	addHelpSection(root, "Security:", rejectClientFlags(newCertCommand()), rejectClientFlags(newUserCommand()))
+	addHelpSection(root, "Development:", rejectClientFlags(newDevCommand()), newGreenhouseCommand(), newBenchCommand())
+	root.AddCommand(newVersionCommand())
 	return root
+}
+
+// addHelpSection adds commands to root, whose help lists them under title.
+func addHelpSection(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+	}
+	root.AddCommand(commands...)
 }
 
 // newGroupCommand returns a command that only holds subcommands. An unknown subcommand is an error.
@@ -70,19 +67,9 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 	group := &cobra.Command{
 		Use:   name,
 		Short: summary,
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	group.AddCommand(subcommands...)
 	return group
-}
-
-// requireArgument accepts exactly one argument, which its error calls description.
-func requireArgument(description string) cobra.PositionalArgs {
-	return func(command *cobra.Command, arguments []string) error {
-		if len(arguments) != 1 {
-			return fmt.Errorf("expected %s, got %d arguments; see `%s --help`", description, len(arguments), command.CommandPath())
-		}
-		return nil
-	}
 }

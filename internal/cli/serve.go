@@ -16,7 +16,7 @@ func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "serve --config FILE",
 		Short: "Run one node",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := node.LoadConfig(configPath)
 			if err != nil {

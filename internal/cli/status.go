@@ -40,7 +40,7 @@ func newStatusCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "status [REALM]",
 		Short: "Show a realm's nodes, links and mirrors",
-		Args:  cobra.MaximumNArgs(1),
+		Args:  allowArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			realm := getOptionalArgument(arguments)
 			return withClient(command, realm, func(ctx context.Context, store *client.Client) error {

@@ -31,7 +31,7 @@ func newUserCommand() *cobra.Command {
 	command := newGroupCommand("user", "Edit a users file", u.newAddCommand(), u.newRemoveCommand(), &cobra.Command{
 		Use:   "list",
 		Short: "List the users and their grants",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			file, err := auth.ReadUsersFile(u.path)
 			if err != nil {

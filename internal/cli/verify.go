@@ -19,7 +19,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check and repair every block and index of a realm's nodes, or check a backup file",
 		Long: "Verify makes each node, one after another, recompute the chain hashes of all its logs, repair damaged\n" +
 			"blocks from its peers, rebuild damaged indexes, and compare its hashes with those of the other nodes.",
-		Args: cobra.NoArgs,
+		Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !command.Flags().Changed("backup") {
 				return withClient(command, "", func(_ context.Context, store *client.Client) error { return verifyRealm(command, store) })

@@ -27,7 +27,7 @@ func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the release of this binary",
-		Args:  cobra.NoArgs,
+		Args:  rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			result := map[string]string{"version": readRelease(), "go_version": runtime.Version(), "platform": platform}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/orchestrator/worker"
 )
 
@@ -42,7 +43,7 @@ func newWorkerCommand() *cobra.Command {
 		Use:     "worker",
 		Short:   "Run a realm's jobs on this machine",
 		Example: "  realmlog worker --endpoint 10.0.1.11:7401,10.0.1.12:7401 --name board-07 --slots 4 --label gpu",
-		Args:    cobra.NoArgs,
+		Args:    rejectArguments,
 		RunE:    func(command *cobra.Command, _ []string) error { return runWorker(command, config) },
 	}
 	hostName, _ := os.Hostname()
@@ -99,7 +100,8 @@ func newWorkerDrainCommand(verb, summary string, resumes bool) *cobra.Command {
 		Args:  requireArgument("NAME"),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request := api.DrainWorkerRequest{Name: arguments[0], Resume: resumes}
-			return callAndPrint(command, extractRealm(arguments[0]), (*client.Client).DrainWorker, request, writeFields)
+			realm := cmp.Or(extractRealm(request.Name), fleet.ExtractRealmName(request.Name))
+			return callAndPrint(command, realm, (*client.Client).DrainWorker, request, writeFields)
 		},
 	}
 }

@@ -31,14 +31,14 @@ var controlStatusByCode = map[api.Code]int{
 func ListenControl(address string) (net.Listener, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("control address %q: %w", address, err)
+		return nil, fmt.Errorf("control address %q must be HOST:PORT, such as %s: %w", address, DefaultControlAddress, err)
 	}
 	if !resolved.IP.IsLoopback() {
 		return nil, fmt.Errorf("control address %q must be a loopback address, such as %s", address, DefaultControlAddress)
 	}
 	listener, err := net.ListenTCP("tcp", resolved)
 	if err != nil {
-		return nil, fmt.Errorf("%w; if another fleet is running, pass a different --control", err)
+		return nil, fmt.Errorf("%w; stop the other fleet, or select another address with --control or REALMLOG_CONTROL", err)
 	}
 	return listener, nil
 }

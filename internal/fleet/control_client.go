@@ -3,8 +3,10 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
@@ -28,6 +30,9 @@ func (c *ControlClient) Call(ctx context.Context, method, path string, requestBo
 
 // DescribeFleet returns the fleet's realms, processes and links.
 func (c *ControlClient) DescribeFleet(ctx context.Context) (description Description, err error) {
+	if _, port, err := net.SplitHostPort(c.address); err != nil || strings.Contains(port, "/") {
+		return description, fmt.Errorf("control address %q must be HOST:PORT, such as %s", c.address, DefaultControlAddress)
+	}
 	if err := c.Call(ctx, http.MethodGet, "/v1/fleet", nil, &description); err != nil {
 		return description, fmt.Errorf("no local fleet answers at %s; start one with `realmlog dev`: %w", c.address, err)
 	}

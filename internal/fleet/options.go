@@ -3,8 +3,10 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -94,6 +96,13 @@ func FormatSiteName(siteNumber int) string { return fmt.Sprintf("site-%02d", sit
 // FormatNodeName returns the name of the node of realm with the given number, from 1.
 func FormatNodeName(realm string, nodeNumber int) string {
 	return fmt.Sprintf("%s-%d", realm, nodeNumber)
+}
+
+var realmPrefixPattern = regexp.MustCompile(`^(` + HQ + `|site-\d+)-`)
+
+// ExtractRealmName returns the realm in the name of a fleet's node or worker, or "" for another name.
+func ExtractRealmName(processName string) string {
+	return strings.TrimSuffix(realmPrefixPattern.FindString(processName), "-")
 }
 
 func (o *Options) listSiteNames() (names []string) {
