@@ -97,3 +97,19 @@ func TestTutorialCommandsPrintTheDocumentedOutput(t *testing.T) {
 		}
 	}
 }
+
+func TestReadmeCommandsPrintTheDocumentedOutput(t *testing.T) {
+	t.Parallel()
+	markdown, err := os.ReadFile("../../README.md")
+	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, os.Symlink(harness.BuildBinary(t), filepath.Join(directory, "realmlog")))
+	dev := startDevFleet(t, createFleetDirectory(t), "--demo", "--nodes=1", "--hq-nodes=1")
+
+	// Times, ages and positions vary.
+	steps := parseTutorial(regexp.MustCompile(`\b\d{3}\S*|\b\d+s ago`).ReplaceAllString(string(markdown), "..."))
+	require.NotEmpty(t, steps)
+	for _, step := range steps {
+		require.NoError(t, step.execute(t.Context(), directory, dev.controlAddress))
+	}
+}
