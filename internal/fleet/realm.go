@@ -3,6 +3,7 @@ package fleet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -84,6 +85,16 @@ func (r *Realm) FindPeerLink(pair NodePair) (*linkproxy.Link, error) {
 		return nil, api.Errorf(api.CodeInvalidArgument, "pair %.80q must name two different nodes of realm %s", pair, r.Name)
 	}
 	return link, nil
+}
+
+// SetPeerLinks applies settings to the links on which the named node dials its peers or is dialed by them.
+func (r *Realm) SetPeerLinks(nodeName string, settings linkproxy.Settings) (err error) {
+	for pair, link := range r.peerLinks {
+		if slices.Contains(pair[:], nodeName) {
+			err = errors.Join(err, link.SetSettings(settings))
+		}
+	}
+	return err
 }
 
 // SetBlockedPeers replaces the set of blocked pairs. Nothing that the first node
