@@ -56,6 +56,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [review](review.md) | What did a review of builds, defaults and structure find? |
 | [audit](audit.md) | What did the audit through every API find? |
 | [defaults](defaults.md) | Which defaults could lose data, leak it or give a wrong answer? |
+| [first-use](first-use.md) | What needed a guess when following the README in a fresh clone? |
 | [thousand-nodes](thousand-nodes.md) | What limits 1,000 nodes on one host? |
 | [final-measurements](final-measurements.md) | What did every run behind the published figures give? |
 | [long-runs](long-runs.md) | What did the long fault runs and 100,000-seed rounds find? |
