@@ -26,6 +26,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [pacing](pacing.md) | How does catch-up yield to live appends? |
 | [catch-up-at-scale](catch-up-at-scale.md) | What limited the full-size catch-up, and what breaks at 2,000 sites? |
 | [catch-up-interference](catch-up-interference.md) | What delays the slowest live appends during a catch-up? |
+| [catch-up-with-tls](catch-up-with-tls.md) | What does TLS cost a catch-up? |
 | [forks-and-restore](forks-and-restore.md) | How are two histories of one realm kept apart? |
 | [read-generations](read-generations.md) | How does a reader notice a replaced history? |
 | [client-protocol](client-protocol.md) | How does the client multiplex, retry and fail over? |

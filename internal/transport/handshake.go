@@ -56,7 +56,7 @@ func (e *Endpoint) checkClaim(claimed, proven Identity) error {
 func (e *Endpoint) runClientHandshake(ctx context.Context, stream net.Conn, expected Identity, channel Channel) (conn *Conn, err error) {
 	var proven Identity
 	if e.Security != nil {
-		if stream, proven, err = e.Security.SecureClient(ctx, stream); err != nil {
+		if stream, proven, err = secureSocket(ctx, stream, e.Security.SecureClient); err != nil {
 			return nil, err
 		}
 	}
@@ -87,7 +87,7 @@ func (e *Endpoint) runClientHandshake(ctx context.Context, stream net.Conn, expe
 func (e *Endpoint) runServerHandshake(ctx context.Context, stream net.Conn) (conn *Conn, handler Handler, err error) {
 	var proven Identity
 	if e.Security != nil {
-		if stream, proven, err = e.Security.SecureServer(ctx, stream); err != nil {
+		if stream, proven, err = secureSocket(ctx, stream, e.Security.SecureServer); err != nil {
 			return nil, nil, err
 		}
 	}
