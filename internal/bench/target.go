@@ -62,7 +62,7 @@ func (r *run) openTarget(target Target) (*realm, error) {
 func (r *realm) openDrivers(target Target, retryTimeout time.Duration) (drivers []load.Driver, err error) {
 	for range target.ClientCount {
 		if target.Interface == InterfaceHTTP {
-			driver := load.NewAuthenticatedHTTPDriver(r.listURLsLeaderFirst(), r.credentials)
+			driver := load.NewHTTPDriver(r.listURLsLeaderFirst(), r.credentials)
 			r.addCleanup(func() { _ = driver.Close() })
 			drivers = append(drivers, driver)
 			continue

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/bench/load"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
@@ -24,7 +25,7 @@ import (
 
 // listDrivers returns the gRPC and HTTP interfaces of a node.
 func (f realmFixture) listDrivers(nodeName string) []load.Driver {
-	return []load.Driver{load.NewStoreDriver(f.NewNodeClient(nodeName)), load.NewHTTPDriver([]string{f.Node(nodeName).URL("")})}
+	return []load.Driver{load.NewStoreDriver(f.NewNodeClient(nodeName)), load.NewHTTPDriver([]string{f.Node(nodeName).URL("")}, login.Credentials{})}
 }
 
 // subscribe returns a function that blocks until the next event. The first call opens the subscription.

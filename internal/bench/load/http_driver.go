@@ -32,12 +32,7 @@ type HTTPDriver struct {
 }
 
 // NewHTTPDriver returns a driver that starts with the first of baseURLs.
-func NewHTTPDriver(baseURLs []string) *HTTPDriver {
-	return NewAuthenticatedHTTPDriver(baseURLs, login.Credentials{})
-}
-
-// NewAuthenticatedHTTPDriver is NewHTTPDriver with credentials.
-func NewAuthenticatedHTTPDriver(baseURLs []string, credentials login.Credentials) *HTTPDriver {
+func NewHTTPDriver(baseURLs []string, credentials login.Credentials) *HTTPDriver {
 	transport := &http.Transport{MaxIdleConnsPerHost: maxOpenLoopAppends, ResponseHeaderTimeout: httpAnswerTimeout, DisableCompression: true}
 	return &HTTPDriver{client: credentials.NewHTTPClient(transport), baseURLs: baseURLs}
 }
