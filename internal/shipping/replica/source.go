@@ -132,5 +132,5 @@ func (m *Mirror) judgeFork(view *plan.View, attempt Attempt, fork *transfer.Fork
 	if response != plan.ForkCommit || origin.Fork != "" {
 		return ""
 	}
-	return fmt.Sprintf("%s has another history of realm %s: its position and chain hash are %s, the mirror's are %s", attempt.Source, m.Origin, fork.Remote, fork.Local)
+	return fmt.Sprintf("%s has another history than this mirror: its position and chain hash are %s, the mirror's are %s", attempt.Source, fork.Remote, fork.Local)
 }
