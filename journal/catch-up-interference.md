@@ -131,8 +131,35 @@ a catch-up. It is `minimum-rate-tail.patch`. No run passed the gate. Live shippi
 
 A burst of two small turns would cap a node near 60 MiB/s, because short sleeps last 1 ms. The burst is now 5 ms of the rate.
 
+## Slow commits that the catch-up does not cause
+
+A full-size run with TLS on one saturated host took 370 s. In a trace of a smaller run, about 1.5% of the commits were slow in probes, 2.0% at 28 MB/s and 2.2% at
+12 MB/s. So the rate drifted to the minimum and protected nothing. Probes could not notice: a tail of under 5% does not move the p95.
+
+The target is now 1.5% plus the share that is slow without catch-up, which counts as at least 0.5%. The figures are from the model of `pacer_test.go`, not from
+real nodes: the mean MiB/s of two minutes over 40 seeds, with a median latency of 3 ms that doubles at 100 MiB/s. A stalled commit takes five times as long.
+
+| The share is measured | No stalls | 2% stall | 3% | 3%, from the heal on | Median of 30 ms, log-normal with σ = 1 |
+| --- | --- | --- | --- | --- | --- |
+| Never, as before | 80 | 42 | 14 | 14 | 14 |
+| Before the catch-up | 80 | 81 | 86 | 14 | 49 |
+| In probes | 80 | 61 | 59 | 61 | 39 |
+| In both | 80 | 82 | 87 | 60 | 49 |
+| In both; probes repeat while it is above 2% (chosen) | 80 | 74 | 71 | 55 | 42 |
+
+Without the repeats, stalls that had ended before the heal let the p99 reach 2.06 times that without stalls; with them it is 1.89 times. The cost without stalls: the p99 ratio
+stays 1.67 at this capacity, and rises from 1.67 to 1.79 at a capacity of 20 MiB/s.
+
+A probe has about 140 commits, so it can miss new stalls. With 2% from the heal on, the worst of 200 seeds had 20 MiB/s. Repeating probes below 24 MiB/s
+cost a slow disk about a tenth of its rate, and below 12 MiB/s it gained nothing. Neither was kept.
+
+The opposite error remains. If a stall just before the heal covers over 5% of the baseline's commits, the baseline is too high and no probe corrects it.
+In the model, the p99 then rises 3.6 times.
+
 ## Not tried
 
 - Building each index run on one node and copying it. Every node still spends about as much CPU per event as before.
+- Smaller reads. A transfer stores a read of up to 256 KiB and takes its turns afterwards, so turns of 32 KiB do not bound the work done at once:
+  the median byte is in a file write of 76 kB. The gain of small turns above may have another cause.
 - Skipping yields only after several long ones. Never skipping had the lower ratio in two of three pairs.
 - Faster redialing. The last site resumes 0.3 to 1.1 s after the heal, of the 2.7 s that 3 million/s allow here.

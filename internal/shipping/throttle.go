@@ -19,8 +19,7 @@ const (
 	// never waits for those that are catching up.
 	liveBytesPerSecond = 256 << 10
 	liveBurstBytes     = 512 << 10
-	// turnBytes is what one transfer receives before the others have their turn. Live appends wait
-	// for about one turn at any rate, so a lower rate shortens their tail only if turns are small.
+	// turnBytes is the unit in which transfers share the rate. A larger read or write takes several turns.
 	// A turn is worth sentTurnBytes to a sender, which neither decodes nor writes.
 	turnBytes     = 32 << 10
 	sentTurnBytes = 4 * turnBytes
