@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -143,11 +142,7 @@ func (l *Log) recordFailure(err error) error {
 	if err == nil {
 		return nil
 	}
-	if errors.Is(err, syscall.ENOSPC) {
-		// Callers retry after ENOSPC, so a permanent failure must not wrap it.
-		err = errors.New(err.Error())
-	}
-	failure := fmt.Errorf("event log %s is not writable: %w", l.directory, err)
+	failure := fmt.Errorf("event log %s is not writable: %w", l.directory, vfs.MarkPermanent(err))
 	l.failure.CompareAndSwap(nil, &failure)
 	return failure
 }

@@ -41,7 +41,7 @@ func Open(filesystem vfs.FS, directory string, options Options) (*Log, error) {
 		l.cache = NewCache(defaultCacheBytes)
 	}
 	if err := l.recoverState(); err != nil {
-		return nil, fmt.Errorf("open event log %s: %w", directory, err)
+		return nil, errors.Join(fmt.Errorf("open event log %s: %w", directory, err), l.Close())
 	}
 	return l, nil
 }
@@ -101,6 +101,14 @@ func (l *Log) rewriteFile(path string, start, end int64) error {
 	})
 }
 
+// rewriteBlock is rewriteFile for an unsynced block. Its segment stays open until the next Sync.
+func (l *Log) rewriteBlock(segmentStart api.Position, block extent) error {
+	if err := l.retainSegment(Range{segmentStart, block.Last}); err != nil {
+		return err
+	}
+	return l.rewriteFile(l.formatSegmentPath(segmentStart), block.offset, block.endOffset())
+}
+
 func listSegmentStarts(names []string) []api.Position {
 	starts := []api.Position{1}
 	for _, name := range names {
@@ -124,7 +132,7 @@ func (l *Log) recoverBlocks(recovered *state) error {
 		for _, block := range blocks {
 			if block.header.Previous == recovered.tail.previous.resolve() {
 				recovered.tail = Block{previous: wrapMark(block.header.End), columns: AllColumns}
-				if err := l.rewriteFile(l.formatSegmentPath(starts[number]), block.offset, block.toExtent().endOffset()); err != nil {
+				if err := l.rewriteBlock(starts[number], block.toExtent()); err != nil {
 					return err
 				}
 			} else if block.header.End.Position > l.synced.sealedEnd {

@@ -70,3 +70,13 @@ func TestBoundedCountOfSegmentsStaysOpenUntilSynced(t *testing.T) {
 	syncLog(t, log)
 	require.Empty(t, tracker.openCounts)
 }
+
+func TestSegmentsThatOpenRewritesStayOpenUntilSynced(t *testing.T) {
+	fs := vfs.NewMemory()
+	eventlogtest.OpenLog(t, fs, eventlogtest.GenerateSensorEvents(1, 2600)...)
+	tracker := &descriptorTracker{FS: fs.Clone(), t: t, openCounts: map[string]int{}, isDirty: map[string]bool{}}
+	log := eventlogtest.OpenLog(t, tracker)
+	require.NotEmpty(t, tracker.isDirty)
+	syncLog(t, log)
+	require.Empty(t, tracker.openCounts)
+}
