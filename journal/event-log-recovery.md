@@ -33,4 +33,43 @@ is anchored at the end of the damaged range, whose hash is in the next block's h
 Each operation opens and closes its file. In a profile that was under a tenth of a headers-only read.
 It replaces a reference-counted descriptor cache, and a deleted segment is noticed instead of being written to forever.
 It relies on Linux 4.17 or later reporting an unseen writeback error to a newly opened descriptor. If the kernel evicts
-the inode first, the error is lost, and only the next read or scrub finds the damage.
+the inode first, the error is lost, and only the next read or scrub finds the damage. So a segment now stays open from
+an append until its fsync. Two writes still have that exposure: the blocks of a repair before the last one of its
+range, and the tail file between `Open` and the first `Sync`.
+
+## Comparison with Linux and Pebble
+
+Every file operation of the event log, the indexes and the store was read against Linux's semantics and Pebble 2.1.7.
+
+| Step | Pebble | Here |
+| --- | --- | --- |
+| New directory | Syncs the parents up to the first that existed | The same |
+| New file | Syncs the directory if a change counter has moved | A dirty flag, before the tail file counts the segment |
+| Pointer to the current state | A new marker file and a directory sync, whose failure panics | One sector of the tail file, or a rename and a directory sync; a failure is permanent |
+| Early writeback | `sync_file_range`, never counted as durable | The same |
+| Closing a written file | Syncs it first | Keeps a descriptor until the fsync, except as above |
+| Shortening a file | Never | `ftruncate` and fdatasync |
+
+No file is mapped. Filters and the head cache use anonymous mappings, which are read only under the index's mutex and
+unmapped only once they are unreachable through it.
+
+The review found four faults. Each has a test that failed before its fix.
+
+| Fault | Effect | Fix |
+| --- | --- | --- |
+| The truncation after a short write had no fsync | After a power loss, blocks of the refused append replaced a synced tail of other events | An fsync, if the write extended the file |
+| A process killed between `ftruncate` and fdatasync left a file of the expected size, which its successor did not sync | The same, with the truncated blocks | The first `Sync` covers the active segment |
+| `Open` rewrote unsynced blocks and closed their segment | A writeback error could be lost with the inode | The segment stays open |
+| A flush or merge read its chain hash after a concurrent truncation and rewrite | The run had old entries under the new hash. It was deleted, but without a directory sync, so after a crash `Open` accepted it | No run is written if its input is gone once the hash is read |
+
+The crash tests missed the first two because the filesystem in memory has no short writes, and because they checked
+the prefix after a recovery but never appended other events to it.
+
+## A model check that failed once
+
+`FuzzLogMatchesModel` failed once at a load average near 400. Its message was lost, and the input passed on replay.
+The only goroutines in that test decode blocks, and no result depends on their order. But Go's fuzzing engine ends a
+worker whose input runs for 10 s, and one input takes up to a second on a shared host. With 12 workers on one core the
+same symptom appeared after 37 s: "fuzzing process hung or terminated unexpectedly", with an input that then passed.
+The input was only a random seed, which coverage cannot guide, so the check is now a test with a `-seeds` flag.
+3,000 seeds passed at a load average of about 100.

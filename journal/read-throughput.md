@@ -101,3 +101,19 @@ the Go client against 34,000/s, and an HTTP append p99 of 37 ms.
 - JSON replay spends 28% of its CPU time checking that payloads are JSON.
 - Filtered replays spend 77–89% decoding blocks, on the half of the cores that reads may use.
 - 50,000 instead of 25,000 live pages per second did not lower the delivery p99: 143 against 134 ms, one noisy run each.
+
+## Filtered replay
+
+A type that matches 1% has about five events in every block, so 229,000 events/s is a scan of 23 million. Reading
+those five costs 47 µs, against 145–165 µs for the whole block. The profile of `BenchmarkLog/range_one_percent_type`
+is flat: 24% unpacking numbers, 21% opening, reading and checksumming, 15% zstd, 15% stream references.
+
+Two small changes were built and not kept. Loaded host, µs per block, the minimum of 150 passes, three alternating runs:
+
+| Change | Every 100th event | Every 16th |
+| --- | --- | --- |
+| Before | 46.3–46.9 | 53.5–55.2 |
+| Numbers that are stored once per stream are looked up instead of expanded | 43.8–47.8 | 49.2–54.7 |
+| Also a fast path for one-byte uvarints | 44.2–45.7 | 52.3–58.2 |
+
+Together they gain about 4% at one density and nothing measurable at the other.
