@@ -67,7 +67,7 @@ func (q *query) confirmMissingJob(name string) error {
 
 // checkDelivery is model.Topology.CheckDelivery for a request of the local realm.
 func (q *query) checkDelivery(owner string) (isConfirmed bool, err error) {
-	topology, err := q.readTopology(q.ctx)
+	topology, err := q.readTopology()
 	if err != nil {
 		return false, err
 	}

@@ -127,6 +127,6 @@ func (q *query) resolveRealms(selector string) ([]string, error) {
 		_, err := q.reader.Exists(model.EpochStream(realm))
 		return []string{realm}, cmp.Or(api.ValidateRealm(realm), err)
 	}
-	topology, err := q.readTopology(q.ctx)
+	topology, err := q.readTopology()
 	return slices.Sorted(slices.Values(append(topology.Mirrored, q.config.Realm))), err
 }

@@ -181,11 +181,11 @@ func (o *Orchestrator) newEnvironment(ctx context.Context) scheduler.Environment
 			defer cancel()
 			return o.config.Store.ReadStream(ctx, request)
 		},
-		ReadTopology: func() (model.Topology, error) { return o.readTopology(ctx) },
+		ReadTopology: func() (model.Topology, error) { return o.readStaleTopology(ctx) },
 	}
 }
 
-func (o *Orchestrator) readTopology(ctx context.Context) (model.Topology, error) {
+func (o *Orchestrator) readStaleTopology(ctx context.Context) (model.Topology, error) {
 	status, err := o.config.Store.Status(ctx)
 	return model.NewTopology(status), err
 }

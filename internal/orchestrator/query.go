@@ -34,13 +34,27 @@ func (o *Orchestrator) newQuery(ctx context.Context) *query {
 	return q
 }
 
+// confirmRealm makes the first read of realm, unless it has been made.
+func (q *query) confirmRealm(realm string) (err error) {
+	if !q.confirmedRealms[realm] {
+		_, err = q.reader.Exists(model.EpochStream(realm))
+	}
+	return err
+}
+
+// readTopology confirms the local realm first, because a node that is behind or has an empty disk reports too few mirrors.
+func (q *query) readTopology() (model.Topology, error) {
+	if err := q.confirmRealm(q.config.Realm); err != nil {
+		return model.Topology{}, err
+	}
+	return q.readStaleTopology(q.ctx)
+}
+
 // withState calls use with the state of realm. For another realm it has only
 // jobs and workers, folded on demand from the mirror.
 func (q *query) withState(realm string, use func(*model.State)) error {
-	if !q.confirmedRealms[realm] {
-		if _, err := q.reader.Exists(model.EpochStream(realm)); err != nil {
-			return err
-		}
+	if err := q.confirmRealm(realm); err != nil {
+		return err
 	}
 	if realm == q.config.Realm {
 		return q.fold.withState(q.ctx, use)
