@@ -82,5 +82,30 @@ average of 20 to 320. The first three runs had TLS, every interface and every fa
 On two cores with the race detector, the new short plan passed with only one successful KurrentDB append, because its
 commands saturated the host. Its rate now follows the count of cores, which gave 12 and 14.
 
-Not checked on histories: KurrentDB filters, stream subscriptions and forward stream reads, imports, named consumers,
-client certificates and tokens, and builds as a restricted user. Scripted tests cover them.
+## Second audit
+
+The promises were listed again from the manual. docs/guarantees.md lacked 17 rows, mostly on restores and builds.
+Of the build API, histories had only the creation of wants.
+
+A throwaway Python client, which shared no code with the checker, ran beside the soak with tokens and client certificates. It covered
+server-sent events with their real IDs, waiting reads, conditions, binary data, killed imports and consumers, backups, status, and builds with
+remote inputs, schedules, backfills and taints. It checked its record, and the lineage in the final logs, itself. A Go probe did the
+same for KurrentDB filters, checkpoints and stream subscriptions. Two of the checks became permanent: `build_state` and confirmed positions.
+
+| Finding | Action |
+| --- | --- |
+| Seed 3831628400: after an outage and the loss of a disk, headquarters refused a valid taint with `unknown_realm`. Builds took the mirrors from the node's status, without a read barrier. A list of all realms could silently omit sites for the same reason. | Both now confirm the node first. The status also lists a committed origin before the shipper's next step. This was the third wrong refusal that rested on a node's own view. |
+| A consumer that was killed and restarted at once stopped with "another process has saved a cursor", twice in one run. The likely cause is a save of its predecessor that committed late. | Stated as a limit. It misses no event, and a late save cannot be told from a live second process. |
+| The checker expected an upper-case UUID back from the KurrentDB protocol. | Fixed in the checker. |
+| My first `build_state` reported shrinking mirrors. A third realm can learn a want's outcome from the requester's mirror or the owner's. | Such answers are not recorded. |
+
+Thirteen bugs were planted, in two copies, and run against the tests that docs/guarantees.md named or was about to name. Five passed:
+
+| Planted bug | Action |
+| --- | --- |
+| A backup skips its read barrier | A new test on an isolated follower. The old one used the leader. |
+| A stale read ignores `min_position`, on which workers rely | A new test on an isolated follower |
+| A success is not conditional on its inputs' versions; a unary conflict is not redacted | Other tests assert these, and are now named. |
+| A damaged node serves stale reads | None. The test's node is empty, which a second condition refuses. |
+
+Not checked on histories of the fault suite: what only the throwaway clients covered, and builds as a restricted user.

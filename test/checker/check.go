@@ -124,6 +124,10 @@ func (c *originCheck) checkOperation(operation *Operation) {
 		c.checkReplay(operation)
 	case operation.Listing != nil:
 		c.checkListing(operation)
+	case operation.BuildQuery != nil:
+		c.checkBuildQuery(operation)
+	case operation.ConfirmedPosition > 0:
+		c.checkConfirmation(operation)
 	}
 	if group := operation.Group; group != "" {
 		if c.openGroups[group] = append(c.openGroups[group], operation); len(c.openGroups[group]) == GroupOperationCount {
@@ -171,6 +175,10 @@ func (o *Operation) describeKind() string {
 		return "read"
 	case o.Listing != nil:
 		return "listing"
+	case o.BuildQuery != nil:
+		return "build_query"
+	case o.ConfirmedPosition > 0:
+		return "confirmation"
 	case o.Replay == nil:
 		return "want"
 	case o.Replay.Subscription:

@@ -24,6 +24,7 @@ func TestHistoryWithEveryPermittedAnomalyPasses(t *testing.T) {
 	h.addRead(site, streamA, 2)
 	h.addRead(site, streamA, 3)
 	h.addRead(site, streamA, 0).Read.Stale = true
+	h.addOperation(Operation{Realm: hq, ConfirmedPosition: 3})
 	h.addRead(hq, streamA, 1)
 	h.addReplay(hq, Replay{Origin: site, End: true}, 1, 2, 3)
 	h.addReplay(hq, Replay{After: 1}, 2)
@@ -37,6 +38,11 @@ func TestHistoryWithEveryPermittedAnomalyPasses(t *testing.T) {
 	h.addAppend(newPart(streamB, 0, "forwarded")).Realm = hq
 	h.storeRun("1", "p", "w", typeRunScheduled, typeRunFailed)
 	h.storeRun("2", "p", "w", typeRunScheduled, typeRunStarted, typeRunHeartbeat, typeRunSucceeded)
+	h.storeBuildEvents(wantStream, "", "WantCreated", "WantCancelRequested", "WantSatisfied")
+	h.addBuildQueries(site, wantStream, "", "", "running", "pending", "satisfied")
+	h.addBuildQueries(hq, wantStream, "", "", "waiting")
+	h.storeBuildEvents(partitionStream, "2", "PartitionBuilding", "PartitionBuilt", "PartitionTainted")
+	h.addBuildQueries(site, partitionStream, "2", "built", "built", "tainted")
 	h.manifest.LoadEnd = time.Hour
 	h.manifest.Faults = []Fault{
 		{RealmWithoutMajority: site, Start: time.Minute, End: time.Hour}, {RealmWithoutMajority: hq, End: time.Hour},
@@ -175,11 +181,16 @@ var badHistories = map[Promise]map[string]func(h *testHistory){
 		"missed match":             func(h *testHistory) { h.addReplay(site, Replay{Origin: site, StreamPrefix: streamA}, 4) },
 	},
 	PromiseRemotePrefix: {
-		"gap":               func(h *testHistory) { h.addReplay(hq, Replay{Origin: site}, 1, 4) },
-		"uncommitted event": func(h *testHistory) { h.addRead(hq, streamA, 2).Read.LastVersion++ },
+		"gap":                               func(h *testHistory) { h.addReplay(hq, Replay{Origin: site}, 1, 4) },
+		"uncommitted position is confirmed": func(h *testHistory) { h.addOperation(Operation{Realm: hq, ConfirmedPosition: 5}) },
+		"uncommitted event":                 func(h *testHistory) { h.addRead(hq, streamA, 2).Read.LastVersion++ },
 	},
 	PromiseMonotonicReads: {
-		"stream shrinks":    func(h *testHistory) { h.addRead(hq, streamA, 2); h.addRead(hq, streamA, 1) },
+		"stream shrinks": func(h *testHistory) { h.addRead(hq, streamA, 2); h.addRead(hq, streamA, 1) },
+		"confirmed event is missing": func(h *testHistory) {
+			h.addOperation(Operation{Realm: hq, ConfirmedPosition: 4})
+			h.addRead(hq, streamA, 1)
+		},
 		"half of an append": func(h *testHistory) { h.addRead(hq, streamA, 1); h.addRead(hq, streamB, 0) },
 		"merged order shrinks": func(h *testHistory) {
 			h.addReplay(hq, Replay{}, 1, 2, 3)
@@ -230,6 +241,29 @@ var badHistories = map[Promise]map[string]func(h *testHistory){
 		"internal error": func(h *testHistory) { h.addUnstoredAppend(&api.Error{Code: api.CodeInternal}, nextPart) },
 		"false denial": func(h *testHistory) {
 			h.addUnstoredAppend(&api.Error{Code: api.CodePermissionDenied}, nextPart).IsRestricted = true
+		},
+	},
+	PromiseBuildState: {
+		"other outcome": func(h *testHistory) {
+			h.storeBuildEvents(wantStream, "", "WantCreated", "WantCanceled")
+			h.addBuildQueries(site, wantStream, "", "satisfied")
+		},
+		"ended want is open": func(h *testHistory) {
+			h.storeBuildEvents(wantStream, "", "WantCreated", "WantCanceled")
+			h.addBuildQueries(hq, wantStream, "", "canceled", "pending")
+		},
+		"want is absent after a later append": func(h *testHistory) {
+			h.storeBuildEvents(wantStream, "", "WantCreated")
+			h.addAppend(nextPart)
+			h.addBuildQueries(site, wantStream, "", "")
+		},
+		"instance of another run": func(h *testHistory) {
+			h.storeBuildEvents(partitionStream, "1", "PartitionBuilt")
+			h.addBuildQueries(site, partitionStream, "2", "built")
+		},
+		"tainted instance is built": func(h *testHistory) {
+			h.storeBuildEvents(partitionStream, "1", "PartitionBuilt", "PartitionTainted")
+			h.addBuildQueries(site, partitionStream, "1", "tainted", "built")
 		},
 	},
 	PromiseOneLiveRun: {

@@ -14,6 +14,8 @@ import (
 const (
 	site, hq         = "site", "hq"
 	streamA, streamB = "site/scope/1/a", "site/scope/1/b"
+	wantStream       = "site/build/want/w"
+	partitionStream  = "site/build/partition/p"
 )
 
 // testHistory builds the history of one site whose log is mirrored at hq. Its
@@ -135,6 +137,21 @@ func (h *testHistory) addListing(lastVersions ...api.Version) *Operation {
 		listing.Streams = append(listing.Streams, api.StreamInfo{Stream: []string{streamA, streamB}[index], LastVersion: version})
 	}
 	return h.addOperation(Operation{Realm: site, Listing: listing})
+}
+
+// storeBuildEvents adds events that name the run runID to stream, each in an append of its own.
+func (h *testHistory) storeBuildEvents(stream, runID string, eventTypes ...string) {
+	data, _ := json.Marshal(api.Instance{RunID: runID})
+	for _, eventType := range eventTypes {
+		h.storeEvent(stream, api.NewEvent{ID: runID + eventType, Type: eventType, Data: data}).EndsAppend = true
+	}
+}
+
+// addBuildQueries adds one query in realm for each of states.
+func (h *testHistory) addBuildQueries(realm, stream, runID string, states ...string) {
+	for _, state := range states {
+		h.addOperation(Operation{Realm: realm, BuildQuery: &BuildQuery{Stream: stream, State: state, RunID: runID}})
+	}
 }
 
 func assignCursors(events []api.Event) (numbered []api.Event) {

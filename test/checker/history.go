@@ -64,7 +64,7 @@ const (
 	GroupOperationCount = 100
 )
 
-// Operation is one call and its answer. Exactly one of Append, Read, Replay, Listing and WantID is set.
+// Operation is one call and its answer. Exactly one of Append, Read, Replay, Listing, BuildQuery, WantID and ConfirmedPosition is set.
 type Operation struct {
 	ID uint64 `json:"id"`
 	// Realm received the call from Client.
@@ -73,17 +73,20 @@ type Operation struct {
 	Call   time.Duration `json:"call"`
 	Return time.Duration `json:"return"`
 	// Group is REALM/SCOPE/GROUP for an Append or a Read.
-	Group   string   `json:"group,omitzero"`
-	Append  *Append  `json:"append,omitzero"`
-	Read    *Read    `json:"read,omitzero"`
-	Replay  *Replay  `json:"replay,omitzero"`
-	Listing *Listing `json:"listing,omitzero"`
+	Group      string      `json:"group,omitzero"`
+	Append     *Append     `json:"append,omitzero"`
+	Read       *Read       `json:"read,omitzero"`
+	Replay     *Replay     `json:"replay,omitzero"`
+	Listing    *Listing    `json:"listing,omitzero"`
+	BuildQuery *BuildQuery `json:"build_query,omitzero"`
 	// IsRestricted is true if the user is limited to Manifest.GrantedPrefixes.
 	IsRestricted bool `json:"is_restricted,omitzero"`
 	// IsKurrentDB is true if the answer has no positions, seals or duplicate flag, as in that protocol.
 	IsKurrentDB bool `json:"is_kurrentdb,omitzero"`
 	// HasTextError is true if the client reports an error as text, without Stream and CurrentVersion.
 	HasTextError bool `json:"has_text_error,omitzero"`
+	// ConfirmedPosition is what Realm has committed of the log, by the status that the log's own realm answered.
+	ConfirmedPosition api.Position `json:"confirmed_position,omitzero"`
 	// WantID is the want that the call creates.
 	WantID string     `json:"want_id,omitzero"`
 	Error  *api.Error `json:"error,omitzero"`
@@ -155,6 +158,15 @@ type Listing struct {
 	api.StreamList
 }
 
+// BuildQuery is an answer of the build API about one want, run or partition.
+type BuildQuery struct {
+	// Stream has the events of the item. State is empty if the answer implies that it has none.
+	Stream string `json:"stream"`
+	State  string `json:"state,omitzero"`
+	// RunID is the latest run of a partition.
+	RunID string `json:"run_id,omitzero"`
+}
+
 // Span summarizes returned events that have one origin, consecutive positions and consecutive cursors.
 type Span struct {
 	Origin   string       `json:"origin"`
@@ -182,6 +194,8 @@ type LogEvent struct {
 	OperationID uint64 `json:"operation_id,omitzero"`
 	// Run is the data of a RunScheduled event.
 	Run ScheduledRun `json:"run,omitzero"`
+	// PartitionRunID is the run that an event of a partition names.
+	PartitionRunID string `json:"partition_run_id,omitzero"`
 }
 
 // ScheduledRun has the public fields of a RunScheduled event.

@@ -53,6 +53,8 @@ type indexedLog struct {
 	streams map[string][]api.Position
 	// groups has the names of each group's streams.
 	groups map[string][]string
+	// partitionRunIDs has each LogEvent.PartitionRunID that is set.
+	partitionRunIDs map[api.Position]string
 }
 
 type storedEvent struct {
@@ -61,7 +63,7 @@ type storedEvent struct {
 }
 
 func newIndexedLog(log *realmLog) indexedLog {
-	return indexedLog{realmLog: log, streams: map[string][]api.Position{}, groups: map[string][]string{}}
+	return indexedLog{realmLog: log, streams: map[string][]api.Position{}, groups: map[string][]string{}, partitionRunIDs: map[api.Position]string{}}
 }
 
 func (l *indexedLog) eventAt(position api.Position) *storedEvent { return &l.events[position-1] }
@@ -106,6 +108,9 @@ func (c *originCheck) addLogEvent(event *LogEvent) {
 	if version == 0 && strings.HasPrefix(event.Stream, c.scopePrefix()) {
 		group := path.Dir(event.Stream)
 		log.groups[group], c.openGroups[group] = append(log.groups[group], event.Stream), nil
+	}
+	if event.PartitionRunID != "" {
+		log.partitionRunIDs[position] = event.PartitionRunID
 	}
 	log.streams[event.Stream] = append(log.streams[event.Stream], position)
 	log.fingerprints, log.endsAppend = append(log.fingerprints, event.Fingerprint), append(log.endsAppend, event.EndsAppend)

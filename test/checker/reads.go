@@ -18,6 +18,15 @@ func (c *originCheck) findObservedPosition(realm string, operation *Operation) a
 	return api.Position(c.frontiers[realm].findValueBefore(operation.Call))
 }
 
+// checkConfirmation requires the confirmed position in all later reads of the mirror.
+func (c *originCheck) checkConfirmation(operation *Operation) {
+	if operation.ConfirmedPosition > c.log.end() {
+		c.rejectOperation(PromiseRemotePrefix, operation, "the final log ends at position %d", c.log.end())
+		return
+	}
+	c.observePosition(operation.Realm, operation.ConfirmedPosition, operation)
+}
+
 // selectPromises returns the promises that wrong events and an outdated answer to operation violate.
 func (c *originCheck) selectPromises(operation *Operation) (content, recency Promise) {
 	content, recency = PromiseOneOrder, PromiseLinearizability

@@ -38,6 +38,7 @@ const (
 	PromiseErrorCodes      Promise = "error_codes"
 	PromiseOneLiveRun      Promise = "one_live_run"
 	PromiseOneRunOutcome   Promise = "one_run_outcome"
+	PromiseBuildState      Promise = "build_state"
 )
 
 const maxViolationsPerPromise = 5

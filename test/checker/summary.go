@@ -47,6 +47,7 @@ func computeKurrentFingerprint(event api.Event) uint64 {
 	if event.Position, event.Seal = 0, false; len(event.ID) != len(uuid.Nil.String()) || uuid.Validate(event.ID) != nil {
 		event.ID = uuid.NewSHA1(uuid.Nil, []byte(event.ID)).String()
 	}
+	event.ID = api.CanonicalEventID(event.ID)
 	if strings.HasSuffix(event.Stream, "/$realm") {
 		event.Type = "$" + event.Type
 	}
@@ -64,6 +65,10 @@ func SummarizeLogEvent(event *api.Event) LogEvent {
 	summary.OperationID, _ = strconv.ParseUint(string(event.Metadata), 10, 64)
 	if event.Type == typeRunScheduled {
 		_ = json.Unmarshal(event.Data, &summary.Run)
+	} else if strings.HasPrefix(event.Type, "Partition") {
+		var instance api.Instance
+		_ = json.Unmarshal(event.Data, &instance)
+		summary.PartitionRunID = instance.RunID
 	}
 	return summary
 }

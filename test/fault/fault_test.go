@@ -103,12 +103,22 @@ func TestPromisesHoldInANetworkThatIsNeverWhole(t *testing.T) {
 	requireCoverage(t, p, "remote_append/ok", "remote_read/ok", "run/RunSucceeded")
 }
 
-func TestPromisesHoldThroughEveryInterfaceWithTLS(t *testing.T) {
-	p := newShortPlan(6, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3}, classKill, classDisk, classLink)
+func newExtendedPlan(seed uint64, shape harness.Shape, classes ...string) plan {
+	p := newShortPlan(seed, shape, classes...)
 	// A quarter of these requests start a process, so the rate follows the count of cores.
 	p.extendedRate, p.linkOutage = min(60, 7*float64(runtime.GOMAXPROCS(0))), 3*time.Second
+	return p
+}
+
+func TestPromisesHoldThroughEveryInterfaceWithTLS(t *testing.T) {
+	p := newExtendedPlan(6, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3}, classKill, classDisk, classLink)
 	requireCoverage(t, p, "unary:append", "cli:append", "cli:read", "kurrentdb:append", "kurrentdb:read",
 		"listing/ok", "backward_replay/ok", "append/permission_denied")
+}
+
+func TestBuildQueriesAgreeWithTheLogUnderFaults(t *testing.T) {
+	p := newExtendedPlan(10, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3, Workers: 1}, classKill, classPartition)
+	requireCoverage(t, p, "grpc:build_query", "http:build_query", "remote_build_query/ok", "run/RunSucceeded")
 }
 
 func TestPromisesHoldWhileMembersAreReplaced(t *testing.T) {

@@ -36,7 +36,6 @@ func (s *Session) applyJobs(ctx context.Context, local *realm) error {
 }
 
 // sendBuildRequest creates or cancels a want, cancels a run, or taints a partition.
-// The partition numbers follow the clock, so that requests from all realms collide.
 // Only the creation of a want is recorded: the run promises are checked on the logs.
 func (s *Session) sendBuildRequest(ctx context.Context, random *rand.Rand, local *realm) {
 	ctx, cancel := withRandomTimeout(ctx, random)
@@ -45,9 +44,7 @@ func (s *Session) sendBuildRequest(ctx context.Context, random *rand.Rand, local
 	if !slices.Contains(owner.origins, local) {
 		owner = local
 	}
-	number := int(s.Elapsed().Seconds()*s.workload.BuildRequestsPerSecond/4) + random.IntN(3)
-	partition := fmt.Sprintf("%s/%s/%s/%d", owner.Name, s.manifest.Scope, ChooseItem(random, "rollup", "forecast"), number)
-	recentWantID := s.formatWantID(local.wantCount.Load() - random.Int64N(3))
+	partition, recentWantID := s.choosePartition(random, owner), s.chooseRecentWantID(random, local)
 	switch random.IntN(10) {
 	case 0:
 		_, _ = local.client.CancelWant(ctx, api.CancelRequest{ID: recentWantID})
@@ -63,6 +60,16 @@ func (s *Session) sendBuildRequest(ctx context.Context, random *rand.Rand, local
 		_, err := local.client.CreateWant(ctx, api.CreateWantRequest{ID: operation.WantID, Partition: partition})
 		s.endOperation(operation, local.Name, err)
 	}
+}
+
+// choosePartition returns a partition whose number follows the clock, so that requests from all realms collide.
+func (s *Session) choosePartition(random *rand.Rand, owner *realm) string {
+	number := int(s.Elapsed().Seconds()*s.workload.BuildRequestsPerSecond/4) + random.IntN(3)
+	return fmt.Sprintf("%s/%s/%s/%d", owner.Name, s.manifest.Scope, ChooseItem(random, "rollup", "forecast"), number)
+}
+
+func (s *Session) chooseRecentWantID(random *rand.Rand, origin *realm) string {
+	return s.formatWantID(origin.wantCount.Load() - random.Int64N(3))
 }
 
 func (s *Session) formatWantID(number int64) string { return fmt.Sprint(s.manifest.Scope, "-", number) }

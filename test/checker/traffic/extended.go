@@ -16,8 +16,8 @@ import (
 
 // ExtendedWorkload adds listings, backward replays, time filters, filters of the
 // merged order and long pages. It sends them and the other requests through HTTP, unary
-// gRPC, the KurrentDB client and the command line. It requires TLS, users with
-// passwords, and all realms in Config.HTTPAddresses.
+// gRPC, the KurrentDB client and the command line. With builds, it also queries
+// their state. It requires TLS, users with passwords, and all realms in Config.HTTPAddresses.
 type ExtendedWorkload struct {
 	// OperationsPerSecond is per realm.
 	OperationsPerSecond float64
@@ -72,6 +72,12 @@ func (s *Session) startExtendedLoad(ctx context.Context, seeds *rand.Rand) {
 		for range extendedSubscriberCount {
 			s.startSubscriber(ctx, DeriveRandom(seeds), local, local.chooseExtendedEndpoint, checker.Replay{})
 		}
+	}
+	if !s.hasBuilds() {
+		return
+	}
+	for _, local := range s.realms {
+		s.startOpenLoop(ctx, DeriveRandom(seeds), local, s.extended.OperationsPerSecond, s.sendBuildQueries)
 	}
 }
 

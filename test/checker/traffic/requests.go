@@ -145,8 +145,8 @@ func (s *Session) endReplay(operation *checker.Operation, replay checker.Replay,
 	s.endOperation(operation, replay.Origin, err)
 }
 
-// refreshCursors learns where the logs of local end, so that replays can start near their heads.
-func refreshCursors(ctx context.Context, random *rand.Rand, local *realm) {
+// readStatus records the confirmed positions. It also learns where the logs of local end, so that replays can start near their heads.
+func (s *Session) readStatus(ctx context.Context, random *rand.Rand, local *realm) {
 	ctx, cancel := withRandomTimeout(ctx, random)
 	defer cancel()
 	status, err := local.client.Status(ctx)
@@ -157,5 +157,12 @@ func refreshCursors(ctx context.Context, random *rand.Rand, local *realm) {
 	local.recentCursors.Store(local.Name, api.Cursor(status.Position))
 	for _, mirror := range status.Mirrors {
 		local.recentCursors.Store(mirror.Realm, api.Cursor(mirror.Position))
+	}
+	for _, link := range status.Links {
+		if remote := s.realmsByName[link.Realm]; remote != nil && link.ConfirmedPosition > 0 {
+			operation := s.beginOperation(remote, "status "+status.Node)
+			operation.ConfirmedPosition = link.ConfirmedPosition
+			s.endOperation(operation, local.Name, nil)
+		}
 	}
 }

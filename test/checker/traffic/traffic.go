@@ -111,7 +111,7 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 	seeds := rand.New(rand.NewPCG(config.Seed, 0))
 	for _, local := range s.realms {
 		s.startOpenLoop(ctx, DeriveRandom(seeds), local, local.workload.OperationsPerSecond, s.sendStoreRequest)
-		s.startOpenLoop(ctx, DeriveRandom(seeds), local, local.workload.OperationsPerSecond/20, refreshCursors)
+		s.startOpenLoop(ctx, DeriveRandom(seeds), local, local.workload.OperationsPerSecond/20, s.readStatus)
 		if s.hasBuilds() {
 			s.startOpenLoop(ctx, DeriveRandom(seeds), local, config.BuildRequestsPerSecond, s.sendBuildRequest)
 		}
