@@ -151,7 +151,7 @@ func (b *batch) evaluateCommand(command []byte, result *outcome) error {
 	reader := codec.NewReader(command[1:])
 	switch command[0] {
 	case commandWatermarks:
-		b.applyWatermarks(readList(reader, readWatermark))
+		b.applyWatermarks(codec.ReadList(reader, readWatermark))
 	case commandFork:
 		b.applyFork(reader.Text(), reader.Uvarint(), reader.Text(), ReadLineage(reader))
 	case commandFence:

@@ -100,7 +100,7 @@ func ValidateAppend(realm string, appends []api.StreamAppend) error {
 
 // EncodeWatermarks returns the command that applies each watermark whose conditions hold.
 func EncodeWatermarks(watermarks []Watermark) []byte {
-	return appendList([]byte{commandWatermarks}, watermarks, func(buffer []byte, watermark Watermark) []byte {
+	return codec.AppendList([]byte{commandWatermarks}, watermarks, func(buffer []byte, watermark Watermark) []byte {
 		buffer = appendOriginHeader(buffer, watermark.Origin, watermark.Generation)
 		buffer = event.AppendMark(event.AppendMark(buffer, watermark.Previous), watermark.Mark)
 		if watermark.shared.Position == 0 {

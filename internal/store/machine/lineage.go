@@ -1,8 +1,6 @@
 package machine
 
 import (
-	"encoding/binary"
-
 	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/event"
 )
@@ -21,10 +19,10 @@ type Incarnation struct {
 type Lineage []Incarnation
 
 // Append appends the encoding of the lineage to buffer.
-func (l Lineage) Append(buffer []byte) []byte { return appendList(buffer, l, appendIncarnation) }
+func (l Lineage) Append(buffer []byte) []byte { return codec.AppendList(buffer, l, appendIncarnation) }
 
 // ReadLineage reads what Lineage.Append wrote.
-func ReadLineage(reader *codec.Reader) Lineage { return readList(reader, readIncarnation) }
+func ReadLineage(reader *codec.Reader) Lineage { return codec.ReadList(reader, readIncarnation) }
 
 func appendIncarnation(buffer []byte, incarnation Incarnation) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, incarnation.ID), incarnation.ParentID)
@@ -33,21 +31,4 @@ func appendIncarnation(buffer []byte, incarnation Incarnation) []byte {
 
 func readIncarnation(reader *codec.Reader) Incarnation {
 	return Incarnation{ID: reader.Text(), ParentID: reader.Text(), Parent: event.ReadMark(reader)}
-}
-
-func appendList[T any](buffer []byte, items []T, appendItem func([]byte, T) []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(len(items)))
-	for _, item := range items {
-		buffer = appendItem(buffer, item)
-	}
-	return buffer
-}
-
-// readList reads what appendList wrote. An empty list is nil.
-func readList[T any](reader *codec.Reader, readItem func(*codec.Reader) T) []T {
-	var items []T
-	for count := reader.Count(); count > 0 && reader.Err() == nil; count-- {
-		items = append(items, readItem(reader))
-	}
-	return items
 }

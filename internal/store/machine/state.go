@@ -112,8 +112,8 @@ func (m Manifest) Encode() []byte {
 	buffer := event.AppendMark(event.AppendMark(codec.AppendBytes(nil, m.Realm), m.OwnMark), m.MergeMark)
 	buffer = binary.AppendVarint(buffer, m.state.commitTime.UnixMicro())
 	buffer = mergelog.AppendTip(buffer, m.state.mergeTip)
-	buffer = appendList(buffer, m.state.histories, appendHistory)
-	buffer = appendList(buffer, m.state.fullNodes, codec.AppendBytes[string])
+	buffer = codec.AppendList(buffer, m.state.histories, appendHistory)
+	buffer = codec.AppendList(buffer, m.state.fullNodes, codec.AppendBytes[string])
 	return codec.EncodeEnvelope(manifestVersion, buffer)
 }
 
@@ -129,8 +129,8 @@ func DecodeManifest(data []byte) (Manifest, error) {
 		ownEnd:     manifest.OwnMark.Position,
 		commitTime: readTime(reader),
 		mergeTip:   mergelog.ReadTip(reader),
-		histories:  readList(reader, readHistory),
-		fullNodes:  readList(reader, (*codec.Reader).Text),
+		histories:  codec.ReadList(reader, readHistory),
+		fullNodes:  codec.ReadList(reader, (*codec.Reader).Text),
 	}
 	if manifest.state.mergeTip.End != manifest.MergeMark.Position || len(manifest.state.histories) > maxHistoryCount {
 		reader.Fail()
@@ -157,7 +157,7 @@ func appendHistory(buffer []byte, history History) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, history.Number), history.Generation)
 	buffer = event.AppendMark(event.AppendMark(buffer, history.Base), history.Watermark)
 	buffer = history.ForkLineage.Append(codec.AppendBytes(buffer, history.Fork))
-	return appendList(buffer, history.Fences, appendFence)
+	return codec.AppendList(buffer, history.Fences, appendFence)
 }
 
 func readHistory(reader *codec.Reader) History {
@@ -166,7 +166,7 @@ func readHistory(reader *codec.Reader) History {
 	history.Number, history.Generation = reader.Uvarint(), reader.Uvarint()
 	history.Base, history.Watermark = event.ReadMark(reader), event.ReadMark(reader)
 	history.Fork, history.ForkLineage = reader.Text(), ReadLineage(reader)
-	history.Fences = readList(reader, readFence)
+	history.Fences = codec.ReadList(reader, readFence)
 	if history.Base.Position > history.Watermark.Position {
 		reader.Fail()
 	}
