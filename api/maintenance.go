@@ -66,7 +66,7 @@ type RestoreTarget struct {
 // RestoreRequest has the options of a restore.
 type RestoreRequest struct {
 	// IncarnationID is the result of FenceMirror, whose event must end the
-	// backup. If it is empty, the restore starts an incarnation by itself.
+	// backup. It is optional. The restore starts its own incarnation in either case.
 	IncarnationID string `json:"incarnation_id"`
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -37,7 +36,7 @@ func (s *Store) Restore(ctx context.Context, request api.RestoreRequest, input i
 			return classifyStagingError(err)
 		}
 		var manifest machine.Manifest
-		manifest, incarnation, err = staging.Finish(cmp.Or(request.IncarnationID, uuid.NewString()), request.IncarnationID != "")
+		manifest, incarnation, err = staging.Finish(uuid.NewString(), request.IncarnationID)
 		if err != nil {
 			return classifyStagingError(err)
 		}

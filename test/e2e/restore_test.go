@@ -371,6 +371,31 @@ func TestFenceBackupAndRestoreOverHTTP(t *testing.T) {
 	require.Contains(t, string(local.callHTTP(http.StatusOK, post, "site-01-1", "/v1/verify", jsonType, nil)), `"problems":[]`)
 }
 
+func TestTwoRestoresWithOneFenceIssueDifferentCursors(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.appendEvents("site-01", 10)
+	local.WaitForMirror("hq", "site-01")
+	local.Cut("site-01")
+	local.waitUntilSiteIsDisconnected()
+	fence, err := local.NewClient("hq").FenceMirror(t.Context(), api.FenceRequest{Realm: "site-01"})
+	require.NoError(t, err)
+	data := local.callHTTP(http.StatusOK, http.MethodGet, "hq-1", "/v1/backup?realm=site-01", "", nil)
+	restoreAndAppend := func(eventCount int) api.Cursor {
+		local.replaceAllDisks("site-01")
+		local.callHTTP(http.StatusOK, http.MethodPost, "site-01-1", "/v1/restore?incarnation_id="+fence.ID, "application/octet-stream", data)
+		local.WaitForReady("site-01-1")
+		local.appendEvents("site-01", eventCount)
+		events := local.replay("site-01-1", "site-01")
+		return events[len(events)-1].Cursor
+	}
+	lostCursor := restoreAndAppend(10)
+	restoreAndAppend(100)
+	_, err = local.NewClient("site-01").ReadEvents(t.Context(), api.ReadEventsRequest{Realm: "site-01", After: lostCursor})
+	require.ErrorContains(t, err, "belongs to another history")
+	local.Heal("site-01")
+	local.requireMirrored("hq", "site-01")
+}
+
 func TestVerifyRepairsDamageAndFailsWhenNoPeerCan(t *testing.T) {
 	local := startRestoreFleet(t, 1)
 	const damagedOffset = 5000

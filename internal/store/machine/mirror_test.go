@@ -21,7 +21,7 @@ func rollBack(t *testing.T, origin *machinetest.Node, entryCount int) *machinete
 }
 
 // restoreSite returns realm "site" as incarnation id of what source holds of it.
-func restoreSite(t *testing.T, source *machinetest.Node, id string, isFenced bool) *machinetest.Node {
+func restoreSite(t *testing.T, source *machinetest.Node, id, fenceID string) *machinetest.Node {
 	manifest, logs, err := source.View().PlanBackup(api.BackupRequest{Realm: "site"})
 	require.NoError(t, err)
 	restored := machinetest.Open(t, machine.Config{Realm: "site"})
@@ -35,7 +35,7 @@ func restoreSite(t *testing.T, source *machinetest.Node, id string, isFenced boo
 		require.NoError(t, err)
 		require.NoError(t, staging.AddBlock(0, raw, header))
 	}
-	manifest, _, err = staging.Finish(id, isFenced)
+	manifest, _, err = staging.Finish(id, fenceID)
 	require.NoError(t, err)
 	require.NoError(t, restored.Install(t.Context(), manifest.Encode()))
 	return restored
@@ -132,13 +132,15 @@ func TestFenceDiscardsAndRefusesTheOldIncarnation(t *testing.T) {
 	hq.Commit(machine.EncodeWatermarks([]machine.Watermark{{Origin: "site", Generation: fenced.Generation, Previous: fenced.Watermark, Mark: mark}}))
 	hq.Commit(machine.EncodeFork("site", fenced.Generation, "the old incarnation has returned", readLineage(t, site)))
 
-	restored := restoreSite(t, hq, "restored", true)
+	restored := restoreSite(t, hq, "first", "restored")
 	require.True(t, fenced.IsFenced(readLineage(t, site)))
 	require.False(t, fenced.IsFenced(readLineage(t, restored)))
+	nextFence := machine.Origin{Fences: []machine.Fence{{Incarnation: machine.Incarnation{ParentID: "restored"}}}}
+	require.True(t, nextFence.IsFenced(readLineage(t, restored)), "the next fence ends a restore that has shipped nothing")
 	retries := restored.Commit(site.Entries[0].Commands[698], site.Entries[0].Commands[699])
 	require.True(t, retries[0].Results[0].Duplicate, "the event at position 700 was restored")
 	require.False(t, retries[1].Results[0].Duplicate, "the event at position 701 was lost")
-	hq.Mirror(restored, 702)
+	hq.Mirror(restored, 703)
 	request := api.ReadEventsRequest{Realm: "site"}
 	require.Equal(t, machinetest.UsePositionCursors(restored.Replay(request)), hq.Replay(request))
 }
@@ -152,7 +154,7 @@ func TestResolvedForkKeepsBothHistoriesAndMergesEachEventOnce(t *testing.T) {
 		successor                *machinetest.Node
 		knownShared, totalShared api.Position
 	}{
-		"restored from an old backup": {restoreSite(t, rollBack(t, site, 1), "restored", false), 700, 700},
+		"restored from an old backup": {restoreSite(t, rollBack(t, site, 1), "restored", ""), 700, 700},
 		"all disks rolled back":       {rollBack(t, site, 1), 0, 700},
 		"created again":               {recreated, 0, 0},
 	} {
@@ -218,7 +220,7 @@ func TestStagingStopsWhenTheRealmIsFounded(t *testing.T) {
 	staging, err := node.StartStaging(manifest)
 	require.NoError(t, err)
 	node.AppendEvents("committed", 100)
-	_, _, err = staging.Finish("late", false)
+	_, _, err = staging.Finish("late", "")
 	require.ErrorContains(t, err, "already founded")
 	require.EqualValues(t, 101, node.OwnLog().End())
 }

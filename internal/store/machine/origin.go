@@ -6,6 +6,7 @@ package machine
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/internal/event"
@@ -39,12 +40,22 @@ type Fence struct {
 	Time time.Time
 }
 
+// fenceIDSeparator joins the ID of a fence and a random ID to the ID of the incarnation that a
+// restore starts after that fence. So a later fence ends it even if the mirror never received it.
+const fenceIDSeparator = "/"
+
+// extractFenceID returns the ID of the fence that an incarnation continues, or else incarnationID.
+func extractFenceID(incarnationID string) string {
+	fenceID, _, _ := strings.Cut(incarnationID, fenceIDSeparator)
+	return fenceID
+}
+
 // IsFenced reports whether a source with the given lineage belongs to an
 // incarnation that a fence has ended. Its bytes are refused, and its conflict
 // with the mirror is not a fork.
 func (o Origin) IsFenced(source Lineage) bool {
 	return len(source) > 0 && slices.ContainsFunc(o.Fences, func(fence Fence) bool {
-		return fence.ParentID == source[len(source)-1].ID
+		return extractFenceID(fence.ParentID) == extractFenceID(source[len(source)-1].ID)
 	})
 }
 

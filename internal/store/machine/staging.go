@@ -78,27 +78,34 @@ func truncateIfLonger(log WritableLog, end api.Position) error {
 	return nil
 }
 
-// Finish makes the logs durable and returns the manifest with which to found the
-// realm as incarnation id. If isFenced, the backup must end with the
-// RealmRestored event of id; otherwise Finish appends that event.
-func (s *Staging) Finish(id string, isFenced bool) (manifest Manifest, incarnation api.Incarnation, err error) {
+// Finish starts an incarnation with the random id, makes the logs durable and returns
+// the manifest with which to found the realm.
+//
+// Unless fenceID is empty, the backup must end with the RealmRestored event of that fence,
+// and incarnation describes the fence. The restore still starts its own incarnation:
+// empty nodes cannot know whether an earlier restore has used the fence and its cursors.
+func (s *Staging) Finish(id, fenceID string) (manifest Manifest, incarnation api.Incarnation, err error) {
 	err = s.runStep(func() error {
 		for _, log := range s.logs {
 			if err := truncateIfLonger(log.Writable(), log.Committed); err != nil {
 				return err
 			}
 		}
-		if !isFenced {
-			if err := s.startIncarnation(id); err != nil {
-				return err
-			}
+		if incarnation, err = s.describeIncarnation(id, fenceID); err != nil {
+			return err
+		}
+		if fenceID != "" {
+			id = extractFenceID(fenceID) + fenceIDSeparator + id
+		}
+		if err := s.startIncarnation(id); err != nil {
+			return err
 		}
 		for _, log := range s.logs {
 			if _, err := log.Events.Sync(); err != nil {
 				return err
 			}
 		}
-		manifest, incarnation, err = s.describeResult(id)
+		manifest, err = s.buildManifest()
 		return err
 	})
 	return manifest, incarnation, err
@@ -116,20 +123,31 @@ func (s *Staging) startIncarnation(id string) error {
 	return appendRestoredEvent(s.machine.own, s.machine.realm, start, mergedCount)
 }
 
-func (s *Staging) describeResult(id string) (Manifest, api.Incarnation, error) {
+func (s *Staging) describeIncarnation(id, fenceID string) (api.Incarnation, error) {
+	start, err := planIncarnation(s.machine.own, s.machine.realm, s.manifest.OwnMark, id)
+	incarnation := api.Incarnation{Realm: s.manifest.Realm, ID: id, ParentPosition: start.Parent.Position, ParentTime: start.Time}
+	if err != nil || fenceID == "" {
+		return incarnation, err
+	}
+	last, err := readEvent(s.machine.own, start.Parent.Position)
+	if err != nil {
+		return api.Incarnation{}, err
+	}
+	if last.ID != fenceID || last.Type != realmRestoredType || last.Stream != s.manifest.Realm+realmStreamSuffix {
+		return api.Incarnation{}, api.Errorf(api.CodeFailedPrecondition,
+			"the backup does not end with the start of incarnation %.80q; another restore may have fenced the mirror since", fenceID)
+	}
+	// The event of a fence has the commit time of its parent.
+	incarnation.ID, incarnation.ParentPosition = fenceID, last.Position-1
+	return incarnation, nil
+}
+
+func (s *Staging) buildManifest() (Manifest, error) {
 	own, manifest := s.machine.own, s.manifest
 	last, err := readEvent(own, own.End())
-	if err != nil {
-		return manifest, api.Incarnation{}, err
-	}
-	if last.ID != id || last.Type != realmRestoredType || last.Stream != manifest.Realm+realmStreamSuffix {
-		return manifest, api.Incarnation{}, api.Errorf(api.CodeFailedPrecondition,
-			"the backup does not end with the start of incarnation %.80q; another restore may have fenced the mirror since", id)
-	}
-	parent, err := readEvent(own, last.Position-1)
 	if err == nil {
 		manifest.OwnMark, err = own.MarkAt(last.Position)
 	}
 	manifest.state.ownEnd, manifest.state.commitTime, manifest.state.fullNodes = last.Position, last.Time, nil
-	return manifest, api.Incarnation{Realm: manifest.Realm, ID: id, ParentPosition: parent.Position, ParentTime: parent.Time}, err
+	return manifest, err
 }
