@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/crypto/bcrypt"
 
@@ -74,7 +75,9 @@ func (a *Authority) selectResolver(ctx context.Context, current *snapshot, crede
 		return nil, errors.New("the request has no client certificate, token or password")
 	}
 	return func(loaded *snapshot) (*Principal, error) {
-		subject, err := loaded.verifyCertificate(credentials.TLS.PeerCertificates[0])
+		certificate := credentials.TLS.PeerCertificates[0]
+		subject, err := loaded.verifyCertificate(certificate)
+		removalTime, wasRemoved := loaded.users.RemovalTimes[subject.Name]
 		switch {
 		case err != nil:
 			return nil, err
@@ -82,6 +85,8 @@ func (a *Authority) selectResolver(ctx context.Context, current *snapshot, crede
 			return nil, fmt.Errorf("the certificate of %q is for realm %q, not %q", subject.Name, subject.Realm, a.config.Local.Realm)
 		case subject.Kind == certs.KindNode:
 			return &Principal{Name: subject.Name, Grants: []Grant{{Role: RoleAdmin}}}, nil
+		case wasRemoved && !certs.ParseIssueTime(certificate).After(removalTime):
+			return nil, fmt.Errorf("the certificate was issued before user %q was removed at %s; `realmlog cert client` issues a new one", subject.Name, removalTime.Format(time.RFC3339))
 		}
 		notFound := fmt.Errorf("the users file has no user %q", subject.Name)
 		return loaded.findPrincipal(notFound, func(user User) bool { return user.Name == subject.Name })

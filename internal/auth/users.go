@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/crypto/bcrypt"
@@ -29,6 +30,9 @@ type User struct {
 // UsersFile is the content of a users file.
 type UsersFile struct {
 	Users []User `yaml:"users" json:"users"`
+	// RemovalTimes has the latest removal of each name. A certificate that was issued
+	// before it does not authenticate a later user of that name.
+	RemovalTimes map[string]time.Time `yaml:"removed,omitempty" json:"-"`
 }
 
 // ReadUsersFile reads and validates the file at path.
@@ -95,6 +99,14 @@ func (f *UsersFile) RemoveUser(name string) bool {
 	userCount := len(f.Users)
 	f.Users = slices.DeleteFunc(f.Users, func(user User) bool { return user.Name == name })
 	return len(f.Users) < userCount
+}
+
+// RecordRemoval invalidates the certificates of name that were issued up to removalTime.
+func (f *UsersFile) RecordRemoval(name string, removalTime time.Time) {
+	if f.RemovalTimes == nil {
+		f.RemovalTimes = map[string]time.Time{}
+	}
+	f.RemovalTimes[name] = removalTime.UTC()
 }
 
 func (f UsersFile) findMatch(matches func(User) bool) *User {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -107,7 +108,7 @@ func (u *userFlags) addUser(command *cobra.Command, file *auth.UsersFile, name s
 		return err
 	}
 	if file.RemoveUser(name) && !u.replacesUser {
-		return fmt.Errorf("%s already has user %q; pass --replace to replace its grants and credentials", u.path, name)
+		return fmt.Errorf("%s already has user %q; pass --replace to replace its grants, token and password", u.path, name)
 	}
 	user := auth.User{Name: name, Grants: make([]auth.Grant, len(u.grants))}
 	for index, text := range u.grants {
@@ -151,5 +152,6 @@ func (u *userFlags) removeUser(command *cobra.Command, file *auth.UsersFile, nam
 	if !file.RemoveUser(name) {
 		return fmt.Errorf("%s has no user %q; see `realmlog user list`", u.path, name)
 	}
+	file.RecordRemoval(name, time.Now())
 	return requireConfirmation(command, fmt.Sprintf("remove user %s from %s", name, u.path))
 }

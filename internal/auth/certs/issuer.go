@@ -97,7 +97,7 @@ func (i *Issuer) Issue(subject Subject, hosts []string, validity time.Duration) 
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: subject.Name, OrganizationalUnit: []string{subject.Realm}},
-		URIs:        []*url.URL{subject.formatURI()},
+		URIs:        []*url.URL{subject.formatURI(time.Now())},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

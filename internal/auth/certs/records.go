@@ -55,7 +55,7 @@ func (i *Issuer) List() ([]Record, error) {
 		})
 	}
 	slices.SortFunc(records, func(a, b Record) int {
-		return cmp.Or(cmp.Compare(a.formatURI().String(), b.formatURI().String()), a.Expires.Compare(b.Expires))
+		return cmp.Or(cmp.Compare(a.Realm, b.Realm), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name), a.Expires.Compare(b.Expires))
 	})
 	return records, nil
 }

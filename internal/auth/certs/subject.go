@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/url"
 	"regexp"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 )
@@ -20,7 +22,11 @@ const (
 	KindClient Kind = "client"
 )
 
-const uriScheme = "realmlog"
+const (
+	uriScheme = "realmlog"
+	// issueTimeParameter is in the query of the URI, because NotBefore is always 1970.
+	issueTimeParameter = "issued"
+)
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,126}$`)
 
@@ -50,8 +56,9 @@ func (s Subject) validate() error {
 	return ValidateName(s.Name)
 }
 
-func (s Subject) formatURI() *url.URL {
-	return &url.URL{Scheme: uriScheme, Host: s.Realm, Path: "/" + string(s.Kind) + "/" + s.Name}
+func (s Subject) formatURI(issueTime time.Time) *url.URL {
+	query := url.Values{issueTimeParameter: {strconv.FormatInt(issueTime.UnixNano(), 10)}}
+	return &url.URL{Scheme: uriScheme, Host: s.Realm, Path: "/" + string(s.Kind) + "/" + s.Name, RawQuery: query.Encode()}
 }
 
 // ParseSubject returns the holder that certificate names. It does not verify the certificate.
@@ -64,4 +71,15 @@ func ParseSubject(certificate *x509.Certificate) (Subject, error) {
 		}
 	}
 	return Subject{}, fmt.Errorf("certificate %q has no URI of the form %s://REALM/KIND/NAME", certificate.Subject.CommonName, uriScheme)
+}
+
+// ParseIssueTime returns when certificate was issued, or the start of 1970 if it does not say.
+func ParseIssueTime(certificate *x509.Certificate) time.Time {
+	var nanoseconds int64
+	for _, uri := range certificate.URIs {
+		if uri.Scheme == uriScheme {
+			nanoseconds, _ = strconv.ParseInt(uri.Query().Get(issueTimeParameter), 10, 64)
+		}
+	}
+	return time.Unix(0, nanoseconds)
 }
