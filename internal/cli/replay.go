@@ -42,7 +42,7 @@ func newReplayCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return cmp.Or(printer.printReplay(consumer.ReadPages(ctx), consumer.Acknowledge), consumer.Close())
+				return cmp.Or(printer.printConsumer(ctx, consumer), consumer.Close())
 			})
 		},
 	}
@@ -87,6 +87,21 @@ func newTimeParser(target *time.Time) func(string) error {
 		*target = time.Now().Add(-age)
 		return nil
 	}
+}
+
+// printConsumer acknowledges events once they are written, or once the reader of a pipe has taken them.
+func (p *eventPrinter) printConsumer(ctx context.Context, consumer *client.Consumer) error {
+	pipe := startPipeOutput(ctx, p.command.OutOrStdout(), consumer.Acknowledge)
+	if pipe == nil {
+		return p.printReplay(consumer.ReadPages(ctx), consumer.Acknowledge)
+	}
+	p.command.SetOut(pipe)
+	printErr, pipeErr := p.printReplay(consumer.ReadPages(ctx), pipe.addPage), pipe.waitForReader()
+	if ctx.Err() != nil {
+		// An interrupt from a terminal ends the reader too.
+		return printErr
+	}
+	return cmp.Or(printErr, pipeErr)
 }
 
 // printReplay calls acknowledge with the last event of each page, once that is written.

@@ -1,6 +1,8 @@
 package interfaces
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/test/harness"
 )
 
 func TestTimeFiltersDoNotMakeAConsumerSkipEvents(t *testing.T) {
@@ -52,5 +55,35 @@ func TestBackwardStreamReadWithoutAStartBeginsAtTheNewestEvent(t *testing.T) {
 		page, err := pb.NewStoreClient(connection).ReadStream(t.Context(), &pb.ReadStreamRequest{Stream: "hq/a", FromVersion: from, Backward: true})
 		require.NoError(t, err)
 		require.Equal(t, expectedVersion, page.Events[0].Version)
+	}
+}
+
+func TestConsumerDoesNotSkipEventsThatAPipeDiscards(t *testing.T) {
+	t.Parallel()
+	_, node := startSingleNode(t)
+	node.post(t, "/v1/streams/hq/a", formatAppend(0, 3, "0"))
+	arguments := []string{"replay", "--endpoint", string(node), "--stream-prefix=hq/a", "--consumer=warehouse"}
+	for _, isInterrupted := range []bool{false, true} {
+		var messages strings.Builder
+		command := harness.NewCommand(t.Context(), t, arguments...)
+		command.Stderr = &messages
+		pipe, err := command.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, command.Start())
+		_, err = pipe.Read(make([]byte, 1))
+		require.NoError(t, err)
+		if isInterrupted {
+			require.NoError(t, command.Process.Signal(os.Interrupt))
+			require.NoError(t, command.Wait())
+		} else {
+			require.NoError(t, pipe.Close())
+			require.Error(t, command.Wait())
+			require.Contains(t, messages.String(), "the reader has closed the pipe")
+		}
+	}
+	for _, expectedCount := range []int{3, 0} {
+		output, err := harness.NewCommand(t.Context(), t, arguments...).Output()
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, strings.Count(string(output), "\n"))
 	}
 }
