@@ -19,7 +19,7 @@ import (
 
 type appendFlags struct {
 	id, eventType, data, dataFile, metadata string
-	expectedVersion, file                   string
+	expectedVersion, file, overlap          string
 	seal, raw                               bool
 }
 
@@ -56,6 +56,7 @@ can be run again: stored events are skipped.`,
 	flags.BoolVar(&options.seal, "seal", false, "make this the stream's last event, permanently")
 	flags.StringVar(&options.expectedVersion, "expected-version", "any", "last version of STREAM, or no_stream, stream_exists or any")
 	flags.StringVarP(&options.file, "file", "f", "-", "JSON Lines `file` to import; - is standard input")
+	flags.StringVar(&options.overlap, "overlap", "", "`action` for first lines without IDs that equal an earlier import: skip if the file has grown, or append (default: refuse)")
 	flags.BoolVar(&options.raw, "raw", false, "import each line as the data of an event of --type")
 	command.MarkFlagsMutuallyExclusive("data", "data-file", "file")
 	command.MarkFlagsMutuallyExclusive("data", "data-file", "raw")
@@ -146,7 +147,7 @@ func (f appendFlags) importLines(command *cobra.Command, stream string, expected
 	progress := newProgressLine(command)
 	return withInput(command, f.file, func(input io.Reader) error {
 		summary, err := importer.Import(command.Context(), clients, input, importer.Options{
-			Stream: stream, Type: f.eventType, Raw: f.raw, ExpectedVersion: expectedVersion,
+			Stream: stream, Type: f.eventType, Raw: f.raw, ExpectedVersion: expectedVersion, Overlap: importer.Overlap(f.overlap),
 			OnProgress: func(summary importer.Summary) { progress.update("%v", summary) },
 		})
 		progress.clear()

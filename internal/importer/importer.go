@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/kolvana/realmlog/api"
@@ -25,6 +26,8 @@ type Options struct {
 	Raw bool
 	// ExpectedVersion is that of Stream before the import. Without Stream it must be api.AnyVersion.
 	ExpectedVersion api.Version
+	// Overlap applies to a file that starts with all lines of an earlier import.
+	Overlap Overlap
 	// OnProgress, if set, is called after each append.
 	OnProgress func(Summary)
 }
@@ -51,12 +54,16 @@ func (s Summary) String() string {
 // lines without an ID get one from a digest of all its events and their index.
 // A shorter digest, of the line or of the lines so far, would drop real events
 // of another file that starts alike. So lines from a pipe must have IDs.
+// With OverlapSkip, the lines of an earlier import keep the IDs that it gave them.
 func Import(ctx context.Context, store Appender, input io.Reader, options Options) (Summary, error) {
 	if options.Stream == "" && options.ExpectedVersion != api.AnyVersion {
 		return Summary{}, api.Errorf(api.CodeInvalidArgument, "an expected version needs one stream for all lines")
 	}
+	if !slices.Contains([]Overlap{"", OverlapSkip, OverlapAppend}, options.Overlap) {
+		return Summary{}, api.Errorf(api.CodeInvalidArgument, "--overlap %.80q must be %s or %s", options.Overlap, OverlapSkip, OverlapAppend)
+	}
 	source := &source{input: input, options: options}
-	totalCount, err := source.checkIfSeekable(ctx)
+	totalCount, err := source.checkIfSeekable(ctx, store)
 	if err != nil {
 		return Summary{}, err
 	}

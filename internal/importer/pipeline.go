@@ -41,7 +41,8 @@ func runBatches(ctx context.Context, batches <-chan []record, readError <-chan e
 	return cmp.Or(err, running.waitForAll())
 }
 
-// startBatch starts run, unless a batch for which it must wait fails.
+// startBatch starts run, unless a batch for which it must wait fails. If batch starts
+// with an anchor, it waits for run too, so that no later line is stored without the anchor.
 func (p *pipeline) startBatch(batch []record, run func() error) error {
 	sharesStream := func(other runningBatch) bool {
 		return slices.ContainsFunc(batch, func(record record) bool { return other.streams[record.stream] })
@@ -57,6 +58,9 @@ func (p *pipeline) startBatch(batch []record, run func() error) error {
 		started.streams[record.stream] = true
 	}
 	*p = append(*p, started)
+	if len(batch) > 0 && batch[0].isAnchor {
+		return p.waitForAll()
+	}
 	return nil
 }
 

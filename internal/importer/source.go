@@ -6,9 +6,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
@@ -28,24 +30,30 @@ const (
 	// parserCount goroutines share up to maxPendingLines.
 	parserCount     = 8
 	maxPendingLines = 4_000
+
+	derivedIDPrefix = "import-"
 )
 
 type record struct {
 	lineNumber int
 	stream     string
 	event      api.NewEvent
+	// idPrefix starts a derived ID. It is empty if the line has its own.
+	idPrefix string
+	// isAnchor marks the first record with its idPrefix; see overlapSearch.
+	isAnchor bool
 }
 
 // source reads the records of an input.
 type source struct {
 	input   io.Reader
 	options Options
-	// idPrefix starts the ID of a line without one. It is empty if lines need their own.
-	idPrefix string
+	// parts supply derived IDs: the first part that includes the line. Without parts, lines need their own.
+	parts []filePrefix
 }
 
-// checkIfSeekable reads a seekable input, sets idPrefix, rewinds and returns the count of events.
-func (s *source) checkIfSeekable(ctx context.Context) (int, error) {
+// checkIfSeekable reads a seekable input, sets parts, rewinds and returns the count of events.
+func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, error) {
 	seeker, ok := s.input.(io.Seeker)
 	if !ok {
 		return 0, nil
@@ -56,28 +64,46 @@ func (s *source) checkIfSeekable(ctx context.Context) (int, error) {
 	}
 	var (
 		digest     = sha256.New()
+		search     = overlapSearch{store: store}
 		buffer     []byte
 		eventCount int
 	)
-	s.idPrefix = "import-"
+	s.parts = []filePrefix{{eventIndex: math.MaxInt, idPrefix: derivedIDPrefix}}
 	err = s.readRecords(func(record record, _ bool) error {
 		buffer = event.EncodeAppends(buffer[:0], []api.StreamAppend{{Stream: record.stream, Events: []api.NewEvent{record.event}}})
 		digest.Write(buffer)
 		eventCount++
-		return ctx.Err()
+		return cmp.Or(ctx.Err(), search.addPrefix(ctx, filePrefix{
+			lineNumber: record.lineNumber, eventIndex: eventCount - 1, stream: record.stream, hasDerivedID: record.idPrefix != "",
+			idPrefix: derivedIDPrefix + hex.EncodeToString(digest.Sum(buffer[:0])[:16]) + "-",
+		}))
 	})
 	if err != nil {
 		return 0, err
 	}
-	s.idPrefix += fmt.Sprintf("%x-", digest.Sum(nil)[:16])
+	if s.parts, err = search.selectParts(ctx, s.options.Overlap); err != nil {
+		return 0, err
+	}
+	end, endErr := seeker.Seek(0, io.SeekCurrent)
 	_, err = seeker.Seek(start, io.SeekStart)
-	return eventCount, err
+	// Lines that are added from now on are not in the digest, and belong to the next import.
+	s.input = io.LimitReader(s.input, end-start)
+	return eventCount, cmp.Or(endErr, err)
 }
 
-// sendBatches also ends a batch before a read that may block, so a slow pipe is appended promptly.
+// findIDPrefix returns the start of the derived ID of an event, or "" if it needs its own ID.
+func (s *source) findIDPrefix(eventIndex int) string {
+	index, _ := slices.BinarySearchFunc(s.parts, eventIndex, func(part filePrefix, target int) int { return cmp.Compare(part.eventIndex, target) })
+	if index == len(s.parts) {
+		return ""
+	}
+	return s.parts[index].idPrefix
+}
+
+// sendBatches also ends a batch before an anchor, and before a read that may block, so a slow pipe is appended promptly.
 func (s *source) sendBatches(ctx context.Context, batches chan<- []record) error {
 	var batch []record
-	byteCount := 0
+	byteCount, idPrefix := 0, ""
 	flush := func() error {
 		select {
 		case batches <- batch:
@@ -88,8 +114,14 @@ func (s *source) sendBatches(ctx context.Context, batches chan<- []record) error
 		}
 	}
 	err := s.readRecords(func(record record, mayBlock bool) error {
+		if record.idPrefix != "" && record.idPrefix != idPrefix {
+			record.isAnchor, idPrefix = true, record.idPrefix
+			if err := flush(); err != nil {
+				return err
+			}
+		}
 		batch, byteCount = append(batch, record), byteCount+len(record.event.Data)+len(record.event.Metadata)
-		if mayBlock && s.idPrefix == "" || len(batch) == maxBatchEvents || byteCount >= maxBatchBytes {
+		if mayBlock && s.parts == nil || len(batch) == maxBatchEvents || byteCount >= maxBatchBytes {
 			return flush()
 		}
 		return nil
@@ -142,7 +174,7 @@ func (s *source) visitLines(lines []pendingLine, visit func(record record, mayBl
 		parsers.Go(func() {
 			for index := range part {
 				line := &part[index]
-				line.stream, line.event, line.err = s.parseLine(line.text, line.eventIndex)
+				line.err = s.parseLine(line.text, line.eventIndex, &line.record)
 			}
 		})
 	}
@@ -158,7 +190,9 @@ func (s *source) visitLines(lines []pendingLine, visit func(record record, mayBl
 	return nil
 }
 
-func (s *source) parseLine(line []byte, eventIndex int) (stream string, event api.NewEvent, err error) {
+func (s *source) parseLine(line []byte, eventIndex int, parsed *record) (err error) {
+	var stream string
+	var event api.NewEvent
 	if s.options.Raw {
 		event.Data, err = eventjson.DecodeValue(line)
 	} else {
@@ -166,16 +200,18 @@ func (s *source) parseLine(line []byte, eventIndex int) (stream string, event ap
 	}
 	switch {
 	case err != nil && !utf8.Valid(line):
-		return "", event, api.Errorf(api.CodeInvalidArgument, "the text is not UTF-8; save the file as UTF-8")
+		return api.Errorf(api.CodeInvalidArgument, "the text is not UTF-8; save the file as UTF-8")
 	case err != nil:
-		return "", event, fmt.Errorf("%w; expected one complete event per line", err)
+		return fmt.Errorf("%w; expected one complete event per line", err)
 	case stream != "" && s.options.Stream != "" && stream != s.options.Stream:
-		return "", event, api.Errorf(api.CodeInvalidArgument, "stream %.255q differs from %q, the stream of this import", stream, s.options.Stream)
-	case event.ID == "" && s.idPrefix == "":
-		return "", event, api.Errorf(api.CodeInvalidArgument, "an event from a pipe needs an id; add one, or import a file, for which IDs are derived")
+		return api.Errorf(api.CodeInvalidArgument, "stream %.255q differs from %q, the stream of this import", stream, s.options.Stream)
 	case event.ID == "":
-		event.ID = s.idPrefix + strconv.Itoa(eventIndex)
+		if parsed.idPrefix = s.findIDPrefix(eventIndex); parsed.idPrefix == "" {
+			return api.Errorf(api.CodeInvalidArgument, "an event from a pipe needs an id; add one, or import a file, for which IDs are derived")
+		}
+		event.ID = parsed.idPrefix + strconv.Itoa(eventIndex)
 	}
 	stream, event.Type = cmp.Or(stream, s.options.Stream), cmp.Or(event.Type, s.options.Type)
-	return stream, event, api.ValidateAppend([]api.StreamAppend{{Stream: stream, Events: []api.NewEvent{event}}})
+	parsed.stream, parsed.event = stream, event
+	return api.ValidateAppend([]api.StreamAppend{{Stream: stream, Events: []api.NewEvent{event}}})
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -71,4 +73,55 @@ func TestImportAppendsFromAPipeBeforeItEnds(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, 2, summary.AppendedCount)
+}
+
+func TestGrownFileWithoutIDsIsNeitherDuplicatedNorSkippedSilently(t *testing.T) {
+	t.Parallel()
+	local, node := startSingleNode(t)
+	path := filepath.Join(t.TempDir(), "events.jsonl")
+	for _, step := range []struct {
+		lineCount         int
+		overlap, expected string
+	}{
+		{2, "", "3 events appended, 0 already stored"},
+		{6000, "", "lines 1 to 3 equal a file that was imported earlier"},
+		{6000, "yes", `"yes" must be skip or append`},
+		{6000, "skip", "5998 events appended, 3 already stored"},
+		{6000, "", "^0 events appended, 6001 already stored"},
+		{6003, "", "lines 1 to 6001 equal"},
+		{6003, "skip", "^3 events appended, 6001 already stored"},
+		{9, "append", "^9 events appended, 1 already stored"},
+		{9, "", "^0 events appended, 10 already stored"},
+		{12, "skip", "^3 events appended, 10 already stored"},
+	} {
+		require.NoError(t, os.WriteFile(path, []byte(formatLines("hq/own-id-", 1, true)+formatLines("hq/a", step.lineCount, false)), 0o600))
+		result := local.RunCommand("hq", "append", "--file", path, "--overlap", step.overlap)
+		require.Regexp(t, step.expected, result.Stdout+result.Stderr, "%+v", step)
+	}
+	require.EqualValues(t, (6003+12)/3-1, node.get(t, "/v1/streams/hq/a1").LastVersion)
+}
+
+func TestLinesAddedDuringAnImportBelongToTheNextOne(t *testing.T) {
+	t.Parallel()
+	local, _ := startSingleNode(t)
+	input := &growingInput{strings.NewReader(formatLines("hq/a", 3, false)), formatLines("hq/a", 5, false)}
+	for _, expectedCount := range []int{3, 2} {
+		summary, err := importer.Import(t.Context(), local.NewClient("hq"), input, importer.Options{ExpectedVersion: api.AnyVersion, Overlap: importer.OverlapSkip})
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, summary.AppendedCount)
+		input.Reset(input.grownText)
+	}
+}
+
+// growingInput has grownText once it has been rewound.
+type growingInput struct {
+	*strings.Reader
+	grownText string
+}
+
+func (g *growingInput) Seek(offset int64, whence int) (int64, error) {
+	if whence == io.SeekStart {
+		g.Reset(g.grownText)
+	}
+	return g.Reader.Seek(offset, whence)
 }
