@@ -59,6 +59,8 @@ type Partition struct {
 	// Consumers are the current instances built from this one, in its own realm
 	// and the local realm, up to MaxBuildListLimit. A list leaves them out.
 	Consumers []Instance `json:"consumers,omitempty"`
+	// ConsumersTruncated is true if there are more.
+	ConsumersTruncated bool `json:"consumers_truncated,omitempty"`
 }
 
 // PartitionList is one page of partitions, in name order.
@@ -101,8 +103,10 @@ type Taint struct {
 	// Partitions are those tainted in the realm of Partition, with the cascade.
 	// Other realms taint theirs when they mirror it; a dry run includes the local
 	// realm's. A list leaves them out.
-	Partitions []string  `json:"partitions"`
-	CreatedAt  time.Time `json:"created_at,omitzero"`
+	Partitions []string `json:"partitions"`
+	// PartitionsTruncated is true if there are more than MaxListedTaintPartitions.
+	PartitionsTruncated bool      `json:"partitions_truncated,omitempty"`
+	CreatedAt           time.Time `json:"created_at,omitzero"`
 }
 
 // TaintList is one page of taints, newest first within a realm.

@@ -24,6 +24,8 @@ type Run struct {
 	Partition string   `json:"partition"`
 	State     RunState `json:"state"`
 	WantIDs   []string `json:"want_ids"`
+	// WantIDsTruncated is true if the run was scheduled for more wants.
+	WantIDsTruncated bool `json:"want_ids_truncated,omitempty"`
 	// Job, JobRealm and JobVersion identify the definition that the run uses.
 	Job        string     `json:"job"`
 	JobRealm   string     `json:"job_realm"`

@@ -93,6 +93,8 @@ type Blocker struct {
 type WantExplanation struct {
 	Want     Want      `json:"want"`
 	Blockers []Blocker `json:"blockers"`
+	// BlockersTruncated is true if there are more.
+	BlockersTruncated bool `json:"blockers_truncated,omitempty"`
 }
 
 // BackfillState is the progress of a backfill.

@@ -103,4 +103,4 @@ checking that the payload is JSON. Wrong guess: that library rejects unknown fie
 
 Duplicates after an edit are visible, and lost events are not. The hashing pass also validates the file, so the usual reason for an
 edit, a malformed line, is found before anything is appended. A repeated import needs no saved state: a batch that is partly
-stored is refused, and bisection finds the boundary.
+stored is refused, and bisection finds the boundary. [Defaults](defaults.md#changed-on-a-second-review) covers a file that has grown.

@@ -30,6 +30,36 @@ after the first run would deliver a site's older backlog only if the consumer ha
 
 **`dev`.** Refusing every directory that is not empty would also refuse one that holds only the output of `dev` itself.
 
+## Changed on a second review
+
+The first review left these six with a note in the manual.
+
+| Default | What happened | Now |
+| --- | --- | --- |
+| Consumers in `partition show` | They were cut after 1,000 without a sign. So were blockers, a taint's partitions, a run's want IDs, messages and the console's previews | Each says that it is cut |
+| A user name that is removed and added again | Its unrevoked certificates authenticated again | Certificates issued before the removal stay invalid |
+| Two restores over HTTP or gRPC with one `incarnation_id` | Equal cursors for different events | Each starts its own incarnation after the fence's |
+| Importing a file without IDs again after it has grown | Its old lines were stored twice | Refused until `--overlap` says whether they are new |
+| A backward stream read in Go or gRPC without a start | It started at version 0 | The start is optional, and defaults to the newest event |
+| `replay --consumer` into a pipe whose reader exits | Events in the pipe's buffer counted as printed | A page counts once it is read and the reader has stayed for 250 ms |
+
+**Users.** `user` commands lack the CA's key, so they cannot revoke. `NotBefore` is 1970 for boards without a clock, so the issue
+time went into the certificate's URI. Only the clocks of the machines that run `cert` and `user` are compared, never a node's.
+Recording when a user was added would refuse a certificate that was issued just before.
+
+**Restores.** A mirror recognizes a fenced source by its last incarnation. With a purely random second ID, a site that was fenced
+again before it had shipped anything would raise a fork alarm. The ID therefore starts with the fence's, and no peer format changes.
+
+**Imports.** A grown file and another file that starts with all lines of an earlier one are equal byte for byte, so either guess is
+wrong for someone. Finding the case needs no saved state: each prefix of the file gives the ID that its import would have
+stored first, and one append with an impossible expected version tests 5,000 of them. Derived IDs are unchanged.
+
+**Backward reads.** Taking 0 for the newest event would keep the Go type, but a hand-written pagination that reaches 0 would then
+start over. A pointer makes the compiler name each use.
+
+**Pipes.** An empty buffer is not enough, because `head` reads a block and discards the rest. Waiting after each page would allow
+four pages per second, so the acknowledgements trail the writes instead.
+
 ## Not changed, although a wrong result is possible
 
 | Case | Observed | Why it stays |
@@ -37,16 +67,13 @@ after the first run would deliver a site's older backlog only if the consumer ha
 | A bare version or KurrentDB revision after a restore | *Run:* `--from 2` was refused until the stream had a new version 1, and then skipped it | Versions have no gaps and the lost ones are unknown, so both histories issue the same number. The two requests are equal byte for byte |
 | An expected version after a restore | *Run:* accepted once the stream had reached it again | The same. A required founding ID would break the documented append and every KurrentDB client; an optional one changes no default |
 | A bare cursor after another `init` | *Run:* refused until the new log had reached it | A position is a valid cursor in a new realm, and empty disks cannot tell a first `init` from a second |
-| Two restores over HTTP or gRPC with one `incarnation_id` | *Run:* equal cursors for different events. Without the parameter they differed | It is not a default: the command fences each time. Empty nodes cannot know that a fence was used. A second, random incarnation after the fenced one would close it, but a mirror recognizes a fenced source by its last incarnation, and would report a fork if that had not been shipped |
-| Importing a file without IDs again after it has grown | *Run:* its first line was stored twice, and counted as appended | It looks like another file that starts alike. IDs from a prefix would drop that file's events |
-| A backward stream read in Go or gRPC without a start | It starts at version 0, not at the end as in HTTP | 0 is also where a backward pagination ends, and running workers send exactly this request. It needs an optional `From` and a new protobuf field |
-| `replay --consumer` into a pipe whose reader exits | Events in the pipe's buffer count as printed | A pipe has no acknowledgement. The Go consumer has one |
-| The consumers in `partition show` | They are cut after 1,000, without a sign | It is a display only: a taint follows all of them |
+| Importing a file without IDs again after an edit | All its lines are stored again | It cannot be told from another file that shares some lines |
+| A pipe's reader that buffers events, and exits more than 250 ms later without using them | They count as printed | A pipe has no acknowledgement. The Go consumer has one |
+| A user deleted in an editor, and added again | Its unrevoked certificates authenticate again | The file is then equal to one from which it was never deleted |
 | Every site mirrors all of headquarters | That includes other sites' appends to `hq/inbox/` | A mirror is one chain of hashes. Such appends are denied by default |
 | Outputs above 16 MiB | They have one copy, outside backups | They can be rebuilt, and a missing one fails its consumer |
 | A node or `dev` without TLS; the control API | Every local user is an admin, or can stop processes | They use loopback only and refuse other origins. `dev --tls` protects the data |
 | Clients without the current revocation list; the `worker` role; a job's user ID | See the [limits](../docs/security.md#limits) | Each needs a stolen credential or the right to define jobs |
-| A user name that is removed and added again | Its unrevoked certificates authenticate again | `user` commands do not have the CA's key |
 
 ## Safe as they are
 

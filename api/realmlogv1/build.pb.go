@@ -999,16 +999,17 @@ type Partition struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// One of missing, building, built, failed, tainted.
-	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	Job           string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
-	RunId         string                 `protobuf:"bytes,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Output        *Output                `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
-	Message       string                 `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
-	UpdatedAt     *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=updated_at,json=updatedAt,proto3" json:"updated_at,omitempty"`
-	Inputs        []*Instance            `protobuf:"bytes,8,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	Consumers     []*Instance            `protobuf:"bytes,9,rep,name=consumers,proto3" json:"consumers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State              string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Job                string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	RunId              string                 `protobuf:"bytes,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Output             *Output                `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
+	Message            string                 `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	UpdatedAt          *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=updated_at,json=updatedAt,proto3" json:"updated_at,omitempty"`
+	Inputs             []*Instance            `protobuf:"bytes,8,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Consumers          []*Instance            `protobuf:"bytes,9,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	ConsumersTruncated bool                   `protobuf:"varint,10,opt,name=consumers_truncated,json=consumersTruncated,proto3" json:"consumers_truncated,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Partition) Reset() {
@@ -1102,6 +1103,13 @@ func (x *Partition) GetConsumers() []*Instance {
 		return x.Consumers
 	}
 	return nil
+}
+
+func (x *Partition) GetConsumersTruncated() bool {
+	if x != nil {
+		return x.ConsumersTruncated
+	}
+	return false
 }
 
 type PartitionList struct {
@@ -1239,12 +1247,13 @@ type Taint struct {
 	Partition string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Reason    string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// One of pending, applied, preview.
-	State           string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	PendingDelivery bool                   `protobuf:"varint,6,opt,name=pending_delivery,json=pendingDelivery,proto3" json:"pending_delivery,omitempty"`
-	Partitions      []string               `protobuf:"bytes,7,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	CreatedAt       *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	State               string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	PendingDelivery     bool                   `protobuf:"varint,6,opt,name=pending_delivery,json=pendingDelivery,proto3" json:"pending_delivery,omitempty"`
+	Partitions          []string               `protobuf:"bytes,7,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	CreatedAt           *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	PartitionsTruncated bool                   `protobuf:"varint,9,opt,name=partitions_truncated,json=partitionsTruncated,proto3" json:"partitions_truncated,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Taint) Reset() {
@@ -1333,6 +1342,13 @@ func (x *Taint) GetCreatedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Taint) GetPartitionsTruncated() bool {
+	if x != nil {
+		return x.PartitionsTruncated
+	}
+	return false
+}
+
 type TaintList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Taints        []*Taint               `protobuf:"bytes,1,rep,name=taints,proto3" json:"taints,omitempty"`
@@ -1391,24 +1407,25 @@ type Run struct {
 	Realm     string                 `protobuf:"bytes,2,opt,name=realm,proto3" json:"realm,omitempty"`
 	Partition string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	// One of scheduled, running, succeeded, failed, canceled.
-	State           string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
-	WantIds         []string               `protobuf:"bytes,5,rep,name=want_ids,json=wantIds,proto3" json:"want_ids,omitempty"`
-	Job             string                 `protobuf:"bytes,6,opt,name=job,proto3" json:"job,omitempty"`
-	JobRealm        string                 `protobuf:"bytes,7,opt,name=job_realm,json=jobRealm,proto3" json:"job_realm,omitempty"`
-	JobVersion      int64                  `protobuf:"varint,8,opt,name=job_version,json=jobVersion,proto3" json:"job_version,omitempty"`
-	Command         []string               `protobuf:"bytes,9,rep,name=command,proto3" json:"command,omitempty"`
-	Worker          string                 `protobuf:"bytes,10,opt,name=worker,proto3" json:"worker,omitempty"`
-	Attempt         int64                  `protobuf:"varint,11,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Inputs          []*Instance            `protobuf:"bytes,12,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	Output          *Output                `protobuf:"bytes,13,opt,name=output,proto3" json:"output,omitempty"`
-	Reason          string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
-	Message         string                 `protobuf:"bytes,15,opt,name=message,proto3" json:"message,omitempty"`
-	ScheduledAt     *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=scheduled_at,json=scheduledAt,proto3" json:"scheduled_at,omitempty"`
-	StartedAt       *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	LastHeartbeatAt *timestamppb.Timestamp `protobuf:"bytes,18,opt,name=last_heartbeat_at,json=lastHeartbeatAt,proto3" json:"last_heartbeat_at,omitempty"`
-	EndedAt         *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	State            string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	WantIds          []string               `protobuf:"bytes,5,rep,name=want_ids,json=wantIds,proto3" json:"want_ids,omitempty"`
+	Job              string                 `protobuf:"bytes,6,opt,name=job,proto3" json:"job,omitempty"`
+	JobRealm         string                 `protobuf:"bytes,7,opt,name=job_realm,json=jobRealm,proto3" json:"job_realm,omitempty"`
+	JobVersion       int64                  `protobuf:"varint,8,opt,name=job_version,json=jobVersion,proto3" json:"job_version,omitempty"`
+	Command          []string               `protobuf:"bytes,9,rep,name=command,proto3" json:"command,omitempty"`
+	Worker           string                 `protobuf:"bytes,10,opt,name=worker,proto3" json:"worker,omitempty"`
+	Attempt          int64                  `protobuf:"varint,11,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Inputs           []*Instance            `protobuf:"bytes,12,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Output           *Output                `protobuf:"bytes,13,opt,name=output,proto3" json:"output,omitempty"`
+	Reason           string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
+	Message          string                 `protobuf:"bytes,15,opt,name=message,proto3" json:"message,omitempty"`
+	ScheduledAt      *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=scheduled_at,json=scheduledAt,proto3" json:"scheduled_at,omitempty"`
+	StartedAt        *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	LastHeartbeatAt  *timestamppb.Timestamp `protobuf:"bytes,18,opt,name=last_heartbeat_at,json=lastHeartbeatAt,proto3" json:"last_heartbeat_at,omitempty"`
+	EndedAt          *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	WantIdsTruncated bool                   `protobuf:"varint,20,opt,name=want_ids_truncated,json=wantIdsTruncated,proto3" json:"want_ids_truncated,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -1572,6 +1589,13 @@ func (x *Run) GetEndedAt() *timestamppb.Timestamp {
 		return x.EndedAt
 	}
 	return nil
+}
+
+func (x *Run) GetWantIdsTruncated() bool {
+	if x != nil {
+		return x.WantIdsTruncated
+	}
+	return false
 }
 
 type RunList struct {
@@ -2282,11 +2306,12 @@ func (x *Blocker) GetMessage() string {
 }
 
 type WantExplanation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Want          *Want                  `protobuf:"bytes,1,opt,name=want,proto3" json:"want,omitempty"`
-	Blockers      []*Blocker             `protobuf:"bytes,2,rep,name=blockers,proto3" json:"blockers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Want              *Want                  `protobuf:"bytes,1,opt,name=want,proto3" json:"want,omitempty"`
+	Blockers          []*Blocker             `protobuf:"bytes,2,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	BlockersTruncated bool                   `protobuf:"varint,3,opt,name=blockers_truncated,json=blockersTruncated,proto3" json:"blockers_truncated,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WantExplanation) Reset() {
@@ -2331,6 +2356,13 @@ func (x *WantExplanation) GetBlockers() []*Blocker {
 		return x.Blockers
 	}
 	return nil
+}
+
+func (x *WantExplanation) GetBlockersTruncated() bool {
+	if x != nil {
+		return x.BlockersTruncated
+	}
+	return false
 }
 
 type CreateBackfillRequest struct {
@@ -2704,7 +2736,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x03uri\x18\x05 \x01(\tR\x03uri\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\"0\n" +
 	"\x10PartitionRequest\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\tR\tpartition\"\xce\x02\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\"\xff\x02\n" +
 	"\tPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +
@@ -2715,7 +2747,9 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\n" +
 	"updated_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\tupdatedAt\x12-\n" +
 	"\x06inputs\x18\b \x03(\v2\x15.realmlog.v1.InstanceR\x06inputs\x123\n" +
-	"\tconsumers\x18\t \x03(\v2\x15.realmlog.v1.InstanceR\tconsumers\"[\n" +
+	"\tconsumers\x18\t \x03(\v2\x15.realmlog.v1.InstanceR\tconsumers\x12/\n" +
+	"\x13consumers_truncated\x18\n" +
+	" \x01(\bR\x12consumersTruncated\"[\n" +
 	"\rPartitionList\x126\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x16.realmlog.v1.PartitionR\n" +
@@ -2727,7 +2761,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
 	"no_rebuild\x18\x04 \x01(\bR\tnoRebuild\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xff\x01\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xb2\x02\n" +
 	"\x05Taint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x1c\n" +
@@ -2739,10 +2773,11 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"partitions\x18\a \x03(\tR\n" +
 	"partitions\x129\n" +
 	"\n" +
-	"created_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\"K\n" +
+	"created_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x121\n" +
+	"\x14partitions_truncated\x18\t \x01(\bR\x13partitionsTruncated\"K\n" +
 	"\tTaintList\x12*\n" +
 	"\x06taints\x18\x01 \x03(\v2\x12.realmlog.v1.TaintR\x06taints\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x9d\x05\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xcb\x05\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x1c\n" +
@@ -2765,7 +2800,8 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\n" +
 	"started_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12F\n" +
 	"\x11last_heartbeat_at\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampR\x0flastHeartbeatAt\x125\n" +
-	"\bended_at\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"C\n" +
+	"\bended_at\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\x12,\n" +
+	"\x12want_ids_truncated\x18\x14 \x01(\bR\x10wantIdsTruncated\"C\n" +
 	"\aRunList\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.realmlog.v1.RunR\x04runs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"H\n" +
@@ -2823,10 +2859,11 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x14\n" +
 	"\x05depth\x18\x03 \x01(\x03R\x05depth\x12\x15\n" +
 	"\x06run_id\x18\x04 \x01(\tR\x05runId\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\tR\amessage\"j\n" +
+	"\amessage\x18\x05 \x01(\tR\amessage\"\x99\x01\n" +
 	"\x0fWantExplanation\x12%\n" +
 	"\x04want\x18\x01 \x01(\v2\x11.realmlog.v1.WantR\x04want\x120\n" +
-	"\bblockers\x18\x02 \x03(\v2\x14.realmlog.v1.BlockerR\bblockers\"\x99\x01\n" +
+	"\bblockers\x18\x02 \x03(\v2\x14.realmlog.v1.BlockerR\bblockers\x12-\n" +
+	"\x12blockers_truncated\x18\x03 \x01(\bR\x11blockersTruncated\"\x99\x01\n" +
 	"\x15CreateBackfillRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x1a\n" +

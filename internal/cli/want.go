@@ -65,4 +65,7 @@ func writeExplanation(output io.Writer, explanation api.WantExplanation) {
 	for _, blocker := range explanation.Blockers {
 		writeRow(output, strings.Repeat("  ", blocker.Depth+1)+blocker.Partition, blocker.Kind, blocker.Message)
 	}
+	if explanation.BlockersTruncated {
+		writeRow(output, "further blockers are omitted")
+	}
 }

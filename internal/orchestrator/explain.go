@@ -55,7 +55,8 @@ func (o *Orchestrator) ExplainWant(ctx context.Context, request api.GetRequest) 
 	if err == nil {
 		err = e.explainWant(want, 0)
 	}
-	return api.WantExplanation{Want: want, Blockers: e.blockers}, err
+	blockers, isTruncated := truncateList(e.blockers, maxBlockerCount)
+	return api.WantExplanation{Want: want, Blockers: blockers, BlockersTruncated: isTruncated}, err
 }
 
 func (e *explanation) explainWant(want api.Want, depth int) (err error) {
@@ -126,7 +127,7 @@ func (e *explanation) explainPartition(name string, depth int) error {
 	}
 	e.blockers, e.visited[name] = append(e.blockers, blocker), true
 	for _, input := range diagnosis.Missing {
-		if err == nil && !e.visited[input] && len(e.blockers) < maxBlockerCount {
+		if err == nil && !e.visited[input] && len(e.blockers) <= maxBlockerCount {
 			err = e.explainInput(name, input, depth+1)
 		}
 	}

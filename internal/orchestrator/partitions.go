@@ -32,9 +32,14 @@ func (o *Orchestrator) GetPartition(ctx context.Context, request api.PartitionRe
 		result.Job, err = q.findJobName(request.Partition)
 	}
 	if err == nil && result.State == api.PartitionBuilt {
-		result.Consumers, err = q.appendConsumers(nil, realm, result.RunID, api.MaxBuildListLimit)
+		result.Consumers, err = q.appendConsumers(nil, realm, result.RunID, api.MaxBuildListLimit+1)
+		result.Consumers, result.ConsumersTruncated = truncateList(result.Consumers, api.MaxBuildListLimit)
 	}
 	return result, err
+}
+
+func truncateList[Item any](items []Item, maxCount int) (_ []Item, isTruncated bool) {
+	return items[:min(len(items), maxCount)], len(items) > maxCount
 }
 
 func (q *query) findJobName(name string) (string, error) {

@@ -38,7 +38,7 @@ func describeRun(q *query, realm, id string) (run api.Run, openStream string, er
 		return run, "", err
 	}
 	run = api.Run{
-		ID: id, Realm: realm, Partition: scheduled.Partition, State: api.RunScheduled, WantIDs: scheduled.WantIDs,
+		ID: id, Realm: realm, Partition: scheduled.Partition, State: api.RunScheduled, WantIDs: scheduled.WantIDs, WantIDsTruncated: scheduled.WantIDsTruncated,
 		Job: scheduled.Job.Name, JobRealm: scheduled.Job.Realm, JobVersion: scheduled.Job.Version, Command: scheduled.Job.Command,
 		Worker: scheduled.Worker, Attempt: scheduled.Attempt, Inputs: scheduled.ListInputInstances(), ScheduledAt: first.Time,
 	}

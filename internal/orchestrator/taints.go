@@ -26,6 +26,7 @@ func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintR
 	if request.DryRun {
 		preview := api.Taint{ID: request.ID, Realm: o.config.Realm, Partition: request.Partition, Reason: request.Reason, State: api.TaintPreview}
 		preview.Partitions, err = q.previewCascade(owner, roots)
+		preview.Partitions, preview.PartitionsTruncated = truncateList(preview.Partitions, api.MaxListedTaintPartitions)
 		return preview, err
 	}
 	if err := q.createItem(model.KindTaint, id, func(batch *model.Batch) { batch.CreateTaint(id, created) }); err != nil {
@@ -49,7 +50,7 @@ func (q *query) previewCascade(realm string, roots partition.Range) (names []str
 	}
 	names = []string{}
 	visited := make(map[api.Instance]bool)
-	for ; err == nil && len(frontier) > 0 && len(names) < api.MaxListedTaintPartitions; frontier = frontier[1:] {
+	for ; err == nil && len(frontier) > 0 && len(names) <= api.MaxListedTaintPartitions; frontier = frontier[1:] {
 		if instance := frontier[0]; !visited[instance] {
 			visited[instance], names = true, append(names, instance.Partition)
 			frontier, err = q.appendConsumers(frontier, realm, instance.RunID, len(frontier)+api.MaxListedTaintPartitions)
@@ -108,12 +109,13 @@ func (q *query) getTaint(request api.GetRequest) (api.Taint, error) {
 	}
 	err = q.reader.VisitEvents(ownerStream, 1, func(event api.Event) (bool, error) {
 		if step, err := model.Decode[model.TaintAdvanced](event); err == nil && event.Type == model.TypeTaintAdvanced {
-			for _, instance := range step.Instances[:min(len(step.Instances), api.MaxListedTaintPartitions-len(taint.Partitions))] {
+			for _, instance := range step.Instances {
 				taint.Partitions = append(taint.Partitions, instance.Partition)
 			}
 		}
-		return len(taint.Partitions) < api.MaxListedTaintPartitions, nil
+		return len(taint.Partitions) <= api.MaxListedTaintPartitions, nil
 	})
+	taint.Partitions, taint.PartitionsTruncated = truncateList(taint.Partitions, api.MaxListedTaintPartitions)
 	return taint, err
 }
 

@@ -68,8 +68,12 @@ func SkipMalformed(event api.Event, cause error) error {
 	return nil
 }
 
-// FormatMessage formats a message and truncates it to MaxMessageBytes.
+// FormatMessage formats a message and truncates it to MaxMessageBytes, with a suffix that says so.
 func FormatMessage(format string, arguments ...any) string {
 	message := fmt.Sprintf(format, arguments...)
-	return strings.ToValidUTF8(message[:min(len(message), MaxMessageBytes)], "")
+	if len(message) > MaxMessageBytes {
+		const suffix = " [truncated]"
+		message = message[:MaxMessageBytes-len(suffix)] + suffix
+	}
+	return strings.ToValidUTF8(message, "")
 }

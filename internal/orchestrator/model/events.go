@@ -146,6 +146,7 @@ type Input struct {
 type RunScheduled struct {
 	Partition         string            `json:"partition"`
 	WantIDs           []string          `json:"want_ids"`
+	WantIDsTruncated  bool              `json:"want_ids_truncated,omitempty"`
 	Worker            string            `json:"worker"`
 	Attempt           int               `json:"attempt"`
 	Job               api.JobInfo       `json:"job"`

@@ -210,7 +210,7 @@ func (s *Scheduler) scheduleRun(name string, ready *candidate, worker *model.Wor
 	run := &model.RunScheduled{
 		Partition: name, Worker: worker.Name, Attempt: target.FailedAttempts + 1,
 		Job: ready.Job.Info, Parameters: ready.Parameters, Inputs: ready.Inputs, DiscoveredInputs: target.DiscoveredInputs,
-		Background:        ready.rank.Background,
+		Background: ready.rank.Background, WantIDsTruncated: len(target.Wants) > maxRecordedWantIDs,
 		HeartbeatInterval: api.Duration(s.config.HeartbeatInterval), LeaseTimeout: api.Duration(s.config.LeaseTimeout),
 	}
 	for _, want := range target.Wants[:min(len(target.Wants), maxRecordedWantIDs)] {

@@ -92,6 +92,7 @@ interface Partition {
   output?: { size_bytes: number; sha256: string; uri?: string };
   inputs?: Instance[];
   consumers?: Instance[];
+  consumers_truncated?: boolean;
 }
 
 interface Want {
@@ -122,6 +123,7 @@ interface Run {
   partition: string;
   state: string;
   want_ids: string[] | null;
+  want_ids_truncated?: boolean;
   job: string;
   command: string[];
   worker: string;

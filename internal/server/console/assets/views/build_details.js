@@ -53,6 +53,7 @@ export async function loadPartition(query, status, signal) {
     ])),
     renderInstances("Inputs", partition.inputs),
     renderInstances("Consumers", partition.consumers),
+    partition.consumers_truncated && renderNote("Further consumers are omitted."),
   ];
 }
 
@@ -104,8 +105,8 @@ function renderInstances(title, instances) {
 
 /** @type {View} */
 export async function loadWant(query, status, signal) {
-  /** @type {{want: Want, blockers: Blocker[]}} */
-  const { want, blockers } = await fetchJSON(`${formatItemPath("wants", query.id)}/why`, {}, signal);
+  /** @type {{want: Want, blockers: Blocker[], blockers_truncated?: boolean}} */
+  const { want, blockers, blockers_truncated } = await fetchJSON(`${formatItemPath("wants", query.id)}/why`, {}, signal);
   return [
     renderHeading(`Want ${want.id}`, renderState(want.state), want.pending_delivery && renderState("pending_delivery")),
     renderMirrorWarning(status, extractRealm(want.partition)),
@@ -132,6 +133,7 @@ export async function loadWant(query, status, signal) {
         blockers,
         "Nothing blocks this want.",
       ),
+      blockers_truncated && renderNote("Further blockers are omitted."),
     ),
   ];
 }
@@ -151,6 +153,7 @@ export async function loadRun(query, status, signal) {
         "span",
         { class: "links" },
         ...(run.want_ids ?? []).map((id) => renderWantLink({ realm: run.realm, id })),
+        run.want_ids_truncated && renderNote("Further wants are omitted."),
       ),
       Job: run.job,
       Command: createElement("code", {}, JSON.stringify(run.command)),

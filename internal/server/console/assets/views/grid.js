@@ -32,7 +32,7 @@ export async function loadGrid(query, status, signal) {
   );
   const emptyMessage = query.prefix ? `No partition path starts with ${query.prefix}` : "No partition has been requested yet.";
   return [
-    renderHeading("Partitions", renderNote("Those of the latest wants. Select a realm's name to list all of its partitions.")),
+    renderHeading("Partitions", renderNote("The last 36 per dataset among the latest wants. Select a realm to list all.")),
     renderFilterForm(
       "grid",
       renderSelect("Realm", "realm", ["", ...listRealmNames(status)], query.realm),

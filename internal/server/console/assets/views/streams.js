@@ -23,6 +23,11 @@ import { listRealmNames } from "../remote_realms.js";
 
 const previewLength = 200;
 
+/** @param {string} text */
+function truncatePreview(text) {
+  return text.length > previewLength ? `${text.slice(0, previewLength)}…` : text;
+}
+
 /** @type {View} */
 export async function loadStreams(query, status, signal) {
   const realm = query.realm ?? status.realm;
@@ -74,7 +79,7 @@ export async function loadStream(query, status, signal) {
         {
           title: "Data",
           className: "preview",
-          render: (event) => formatPayload(event.data, event.data_base64, 0).slice(0, previewLength),
+          render: (event) => truncatePreview(formatPayload(event.data, event.data_base64, 0)),
         },
       ],
       page.events,
