@@ -25,10 +25,10 @@ func (g *Gossip) Encode() []byte {
 	buffer = appendNumbers(codec.AppendBytes(buffer, g.Node), g.BootEpoch, g.AppliedIndex)
 	buffer = appendFlags(buffer, g.HasQuorum, g.Whole, g.Eligible, g.Pacing.Saturated, g.Pacing.Congested)
 	buffer = appendNumbers(buffer, g.Pacing.TransferCount, g.Pacing.RealmRate, uint64(g.Pacing.CommitBaseline))
-	buffer = appendList(buffer, g.Removing, codec.AppendBytes)
-	buffer = appendList(buffer, g.Excluded, codec.AppendBytes)
-	buffer = appendList(buffer, g.Mirrors, appendMirror)
-	buffer = appendList(buffer, g.Links, appendLink)
+	buffer = codec.AppendList(buffer, g.Removing, codec.AppendBytes)
+	buffer = codec.AppendList(buffer, g.Excluded, codec.AppendBytes)
+	buffer = codec.AppendList(buffer, g.Mirrors, appendMirror)
+	buffer = codec.AppendList(buffer, g.Links, appendLink)
 	return appendContactLists(buffer, &g.Contacts)
 }
 
@@ -43,8 +43,8 @@ func DecodeGossip(data []byte) (Gossip, error) {
 					Saturated: reader.Bool(), Congested: reader.Bool(), TransferCount: reader.Uvarint(),
 					RealmRate: reader.Uvarint(), CommitBaseline: time.Duration(reader.Uvarint()),
 				},
-				Removing: readList(reader, (*codec.Reader).Text), Excluded: readList(reader, (*codec.Reader).Text),
-				Mirrors: readList(reader, readMirror), Links: readList(reader, readLink),
+				Removing: codec.ReadList(reader, (*codec.Reader).Text), Excluded: codec.ReadList(reader, (*codec.Reader).Text),
+				Mirrors: codec.ReadList(reader, readMirror), Links: codec.ReadList(reader, readLink),
 			},
 			Contacts: readContactLists(reader),
 		}
@@ -55,7 +55,7 @@ func DecodeGossip(data []byte) (Gossip, error) {
 func (a *Advertisement) Encode() []byte {
 	buffer := codec.AppendBool([]byte{formatVersion}, a.HasQuorum)
 	buffer = binary.AppendUvarint(codec.AppendBytes(buffer, a.Incarnation), uint64(a.Confirmed))
-	return appendList(appendList(buffer, a.Offers, appendOffer), a.Contacts, appendContact)
+	return codec.AppendList(codec.AppendList(buffer, a.Offers, appendOffer), a.Contacts, appendContact)
 }
 
 // DecodeAdvertisement decodes what Advertisement.Encode returned.
@@ -63,21 +63,21 @@ func DecodeAdvertisement(data []byte) (Advertisement, error) {
 	return decodeMessage(data, func(reader *codec.Reader) Advertisement {
 		return Advertisement{
 			HasQuorum: reader.Bool(), Incarnation: reader.Text(), Confirmed: readPosition(reader),
-			Offers: readList(reader, readOffer), Contacts: readList(reader, readContact),
+			Offers: codec.ReadList(reader, readOffer), Contacts: codec.ReadList(reader, readContact),
 		}
 	})
 }
 
 // Encode returns the wire form of f.
 func (f *ForwardRequest) Encode() []byte {
-	buffer := appendList([]byte{formatVersion}, f.Path, codec.AppendBytes)
+	buffer := codec.AppendList([]byte{formatVersion}, f.Path, codec.AppendBytes)
 	return event.EncodeAppends(appendLinkID(buffer, f.Link), f.Appends)
 }
 
 // DecodeForwardRequest decodes what ForwardRequest.Encode returned. The result aliases data.
 func DecodeForwardRequest(data []byte) (ForwardRequest, error) {
 	return decodeMessage(data, func(reader *codec.Reader) ForwardRequest {
-		request := ForwardRequest{Path: readList(reader, (*codec.Reader).Text), Link: readLinkID(reader)}
+		request := ForwardRequest{Path: codec.ReadList(reader, (*codec.Reader).Text), Link: readLinkID(reader)}
 		var err error
 		if request.Appends, err = event.DecodeAppends(reader.Raw(reader.Len()), nil); err != nil {
 			reader.Fail()
@@ -95,11 +95,11 @@ func DecodeContactLists(data []byte) (ContactLists, error) {
 }
 
 func appendContactLists(buffer []byte, lists *ContactLists) []byte {
-	return appendList(appendList(buffer, lists.Origins, appendContact), lists.Links, appendContact)
+	return codec.AppendList(codec.AppendList(buffer, lists.Origins, appendContact), lists.Links, appendContact)
 }
 
 func readContactLists(reader *codec.Reader) ContactLists {
-	return ContactLists{Origins: readList(reader, readContact), Links: readList(reader, readContact)}
+	return ContactLists{Origins: codec.ReadList(reader, readContact), Links: codec.ReadList(reader, readContact)}
 }
 
 func decodeMessage[T any](data []byte, readBody func(*codec.Reader) T) (message T, err error) {
@@ -109,30 +109,6 @@ func decodeMessage[T any](data []byte, readBody func(*codec.Reader) T) (message 
 	}
 	message = readBody(reader)
 	return message, reader.Finish()
-}
-
-func appendList[T any](buffer []byte, items []T, appendItem func([]byte, T) []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(len(items)))
-	for _, item := range items {
-		buffer = appendItem(buffer, item)
-	}
-	return buffer
-}
-
-func readList[T any](reader *codec.Reader, readItem func(*codec.Reader) T) []T {
-	const maxItems = 1 << 16
-	count := reader.Count()
-	if count > maxItems {
-		reader.Fail()
-	}
-	if count == 0 || reader.Err() != nil {
-		return nil
-	}
-	items := make([]T, count)
-	for index := range items {
-		items[index] = readItem(reader)
-	}
-	return items
 }
 
 func readPosition(reader *codec.Reader) api.Position { return api.Position(reader.Uvarint()) }
@@ -174,13 +150,13 @@ func readLinkID(reader *codec.Reader) LinkID {
 func appendLink(buffer []byte, link LinkReport) []byte {
 	buffer = codec.AppendBytes(appendLinkID(buffer, link.LinkID), link.RemoteNode)
 	buffer = appendFlags(buffer, link.Open, link.Degraded, link.Suspect)
-	return appendList(buffer, link.Offers, appendOffer)
+	return codec.AppendList(buffer, link.Offers, appendOffer)
 }
 
 func readLink(reader *codec.Reader) LinkReport {
 	return LinkReport{
 		LinkID: readLinkID(reader), RemoteNode: reader.Text(),
-		Open: reader.Bool(), Degraded: reader.Bool(), Suspect: reader.Bool(), Offers: readList(reader, readOffer),
+		Open: reader.Bool(), Degraded: reader.Bool(), Suspect: reader.Bool(), Offers: codec.ReadList(reader, readOffer),
 	}
 }
 
