@@ -131,6 +131,10 @@ a catch-up. It is `minimum-rate-tail.patch`. No run passed the gate. Live shippi
 
 A burst of two small turns would cap a node near 60 MiB/s, because short sleeps last 1 ms. The burst is now 5 ms of the rate.
 
+A later count contradicts that explanation. A transfer stores a read of up to 256 KiB and takes its turns afterwards, so a turn does not bound the work done
+at once: the median byte is in a file write of 76 kB. Limiting reads from a link to one turn gave 0.26, 0.25, 0.31 and 0.28 million events/s against 0.31, 0.36, 0.32 and 0.26,
+with no better p99, and was not kept. Each pair ran simultaneously, with four one-node sites, on a heavily loaded machine and near the minimum rate, so this evidence is weak too.
+
 ## Slow commits that the catch-up does not cause
 
 A full-size run with TLS on one saturated host took 370 s. In a trace of a smaller run, about 1.5% of the commits were slow in probes, 2.0% at 28 MB/s and 2.2% at
@@ -159,7 +163,5 @@ In the model, the p99 then rises 3.6 times.
 ## Not tried
 
 - Building each index run on one node and copying it. Every node still spends about as much CPU per event as before.
-- Smaller reads. A transfer stores a read of up to 256 KiB and takes its turns afterwards, so turns of 32 KiB do not bound the work done at once:
-  the median byte is in a file write of 76 kB. The gain of small turns above may have another cause.
 - Skipping yields only after several long ones. Never skipping had the lower ratio in two of three pairs.
 - Faster redialing. The last site resumes 0.3 to 1.1 s after the heal, of the 2.7 s that 3 million/s allow here.
