@@ -188,5 +188,5 @@ func (c *Core) describeMissingRealm() string {
 	if !c.isEmpty() {
 		return "the WAL was damaged; the node waits for a majority of its peers"
 	}
-	return "the realm is not founded, or no peer is reachable; run `realmlog init` once for a new realm"
+	return "the realm is not founded, or no peer is reachable; run `realmlog init` once for a new realm, or `realmlog restore` for one that has lost its data"
 }
