@@ -73,8 +73,10 @@ func (s *Store) checkDivergence(ctx context.Context, log machine.Log) error {
 // setAsideDivergedLogs moves logs that checkDivergence has rejected into a
 // directory of their own. The node then fails to restore its checkpoint and is known damaged.
 func (s *Store) setAsideDivergedLogs() error {
-	if !s.hasMarker(divergedMarker) {
+	if _, err := s.config.FS.Stamp(s.buildPath(divergedMarker)); errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	disk, directory := s.config.FS, "diverged-"+time.Now().UTC().Format("20060102T150405.000")
 	slog.Warn("setting aside logs that differ from the majority", "directory", s.buildPath(directory))
@@ -90,11 +92,6 @@ func (s *Store) setAsideDivergedLogs() error {
 		return err
 	}
 	return s.removeMarker(divergedMarker)
-}
-
-func (s *Store) hasMarker(name string) bool {
-	_, err := s.config.FS.Stamp(s.buildPath(name))
-	return err == nil
 }
 
 func (s *Store) removeMarker(name string) error {

@@ -68,4 +68,8 @@ func (s *Store) unstageOnceFounded(ctx context.Context) error {
 	return s.removeMarker(stagedMarker)
 }
 
-func (s *Store) isStaged() bool { return s.hasMarker(stagedMarker) }
+// isStaged is false if stagedMarker is unreadable, so that the logs are not overwritten.
+func (s *Store) isStaged() bool {
+	_, err := s.config.FS.Stamp(s.buildPath(stagedMarker))
+	return err == nil
+}

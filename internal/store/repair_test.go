@@ -121,6 +121,26 @@ func TestNodeThatDivergesFromTheMajorityStopsAndIsRebuilt(t *testing.T) {
 	require.Regexp(t, "^diverged-", names[0])
 }
 
+type unreadableMarkerDisk struct{ vfs.FS }
+
+func (d unreadableMarkerDisk) Stamp(path string) (vfs.Stamp, error) {
+	if filepath.Base(path) == divergedMarker {
+		return vfs.Stamp{}, syscall.EIO
+	}
+	return d.FS.Stamp(path)
+}
+
+func TestNodeDoesNotStartIfItCannotCheckForTheDivergedMarker(t *testing.T) {
+	t.Parallel()
+	node := startRealm(t, useFrequentCheckpoints).nodes[0]
+	node.restart(func() {
+		config, _ := node.newConfig()
+		config.FS = unreadableMarkerDisk{config.FS}
+		_, err := Open(config)
+		require.ErrorIs(t, err, syscall.EIO)
+	})
+}
+
 func FuzzProbeMessages(f *testing.F) {
 	f.Add(probeRequest{logName: "hq", position: 7}.encode())
 	f.Add(probeResponse{mark: event.Mark{Position: 7}, isConfirmed: true}.encode())
