@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"io"
 	"maps"
 	"net/http"
@@ -101,6 +102,11 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			request = request.WithContext(request.Context())
 			request.URL = &location
 		}
+	}
+	// The mux would answer with an empty redirect, which curl does not follow and reports as success.
+	if strings.Contains(cmp.Or(request.URL.RawPath, request.URL.Path), "//") {
+		serveNotFound(writer, request)
+		return
 	}
 	h.mux.ServeHTTP(writer, request)
 }

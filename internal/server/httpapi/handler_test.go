@@ -64,3 +64,10 @@ func TestBodiesBeyondTheMemoryLimitAreRefusedAndLeakNothing(t *testing.T) {
 	}
 	require.True(t, limited.bodyBudget.TryAcquire(freeBytes))
 }
+
+func TestDoubleSlashOutsideANameIsNotFoundInsteadOfRedirected(t *testing.T) {
+	handler := NewHandler(Config{Backend: refusingBackend{}})
+	response := serveRequest(handler, http.MethodPost, "//v1/streams/a/stream_sealed", `{"expected_version":0}`)
+	require.Equal(t, http.StatusNotFound, response.Code)
+	require.Contains(t, response.Body.String(), "//v1/streams")
+}
