@@ -132,14 +132,15 @@ func admitRead[Request, Page any](ctx context.Context, s *Service, read func(con
 	return page, api.AsError(err, api.CodeInternal)
 }
 
-// describeMirror returns nil for the local realm and the merged order.
+// describeMirror returns nil for the local realm, the merged order and the archive of a fork.
 func (s *Service) describeMirror(realm string) *api.MirrorStatus {
 	if realm == "" || realm == s.realm {
 		return nil
 	}
-	mirror, _ := s.config.Shipper.Mirror(realm)
-	mirror.Realm = realm
-	return &mirror
+	if mirror, isMirrored := s.config.Shipper.Mirror(realm); isMirrored {
+		return &mirror
+	}
+	return nil
 }
 
 // BriefStatus implements Backend.

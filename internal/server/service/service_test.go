@@ -45,6 +45,19 @@ func (s failingShipper) Forward(ctx context.Context, appends []api.StreamAppend)
 	return nil, errors.New("connection reset")
 }
 
+func (failingShipper) Mirror(realm string) (api.MirrorStatus, bool) {
+	return api.MirrorStatus{Realm: realm}, realm == "hq"
+}
+
+func TestOnlyThePageOfAMirrorHasAMirrorStatus(t *testing.T) {
+	backend := service.New(service.Config{Store: isolatedStore{}, Shipper: failingShipper{}})
+	for realm, expected := range map[string]*api.MirrorStatus{"": nil, "site-01": nil, "hq-fork-1": nil, "hq": {Realm: "hq"}} {
+		page, err := backend.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: realm})
+		require.NoError(t, err)
+		require.Equal(t, expected, page.Mirror, realm)
+	}
+}
+
 func newAppend(stream string, data []byte) []api.StreamAppend {
 	return []api.StreamAppend{{Stream: stream, Events: []api.NewEvent{{ID: "1", Type: "T", Data: data}}}}
 }
