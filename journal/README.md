@@ -38,6 +38,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | [read-throughput](read-throughput.md) | What limits replay and subscriptions? |
 | [read-memory](read-memory.md) | How is the memory of stalled readers bounded? |
 | [overload](overload.md) | How does a node refuse an overload and stay within 2 GiB? |
+| [grpc-review](grpc-review.md) | Where did the servers and the client disagree with gRPC and net/http? |
 | [kurrentdb-adapter](kurrentdb-adapter.md) | How does the KurrentDB protocol map onto realms? |
 | [build-state](build-state.md) | What does the scheduler keep in memory? |
 | [build-dependencies](build-dependencies.md) | How are cycles found and taints cascaded? |

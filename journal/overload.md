@@ -100,7 +100,7 @@ Each row adds to the previous one. Runs last 5 s.
 
 The two changes of the last row were not measured apart. Its price is 400 MiB more at the peak.
 
-**Open:**
+**Open** at that time; [grpc-review](grpc-review.md#memory) continues with the filters and the waiting streams:
 
 - The election of the third row was a transfer: a leader without spare CPU took itself for stalled. That rule is unchanged.
 - The live heap still reaches 1,270 MiB at times. A fixed `GOMEMLIMIT` does not rise. Index filters at their full 512 MiB would not fit beside this peak.

@@ -60,15 +60,9 @@ var memoryLoads = []struct {
 // BenchmarkMemoryLimit reports the peak memory of nodes with 4 cores and 2 GiB under each
 // load, and under all together. It fails if the kernel kills a node, or after an election.
 func BenchmarkMemoryLimit(b *testing.B) {
-	if *parentCgroup == "" {
-		b.Skip("-memory-cgroup is not set")
-	}
 	for _, load := range memoryLoads {
 		b.Run(load.name, func(b *testing.B) { measureMemory(b, load.prepare) })
 	}
-	b.Run("2000-clients", func(b *testing.B) {
-		measureMemory(b, func(r *limitedRealm) { r.addClientWriters(2000, newLargestAppend()[:1]) })
-	})
 	b.Run("together", func(b *testing.B) {
 		measureMemory(b, func(r *limitedRealm) {
 			for _, load := range memoryLoads {
@@ -78,7 +72,15 @@ func BenchmarkMemoryLimit(b *testing.B) {
 	})
 }
 
+// BenchmarkManyLargeWriters is BenchmarkMemoryLimit for more gRPC clients than a node has memory for their flow control windows.
+func BenchmarkManyLargeWriters(b *testing.B) {
+	measureMemory(b, func(r *limitedRealm) { r.addClientWriters(2000, newLargestAppend()[:1]) })
+}
+
 func measureMemory(b *testing.B, prepare func(*limitedRealm)) {
+	if *parentCgroup == "" {
+		b.Skip("-memory-cgroup is not set")
+	}
 	cgroups := createNodeCgroups(b, limitedNodeCount)
 	local := harness.Start(b, harness.Options{Shape: harness.Shape{HQNodes: limitedNodeCount}, HQNodeCores: limitedCoreCount, Executable: cgroups.writeLauncher(b)})
 	defer cgroups.requireNoKill(b)
