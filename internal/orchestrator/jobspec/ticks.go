@@ -97,13 +97,21 @@ func (t *Ticks) ExpandPartitions(realm string, tick time.Time) (partition.Range,
 	local := tick.Add(time.Duration(t.definition.Offset)).In(t.location)
 	if !t.followsElapsedTime() {
 		// An offset of -24h is then the previous day, also after a day of 23 or 25 hours.
-		local = t.resolveWallClock(t.readWallClock(tick).Add(time.Duration(t.definition.Offset))).In(t.location)
+		local = t.resolveWallClock(t.findScheduledWallClock(tick).Add(time.Duration(t.definition.Offset))).In(t.location)
 	}
 	replacements := []string{"%Y", "2006", "%m", "01", "%d", "02", "%H", "15", "%M", "04", "%S", "05", "%z", "-0700"}
 	for index := 1; index < len(replacements); index += 2 {
 		replacements[index] = local.Format(replacements[index])
 	}
 	return partition.ParseRange(realm+"/"+strings.NewReplacer(replacements...).Replace(t.definition.Partition), maxTickPartitions)
+}
+
+// findScheduledWallClock returns the reading for which tick fires. If the clock skipped it, that is not the reading at tick.
+func (t *Ticks) findScheduledWallClock(tick time.Time) time.Time {
+	if wallClock := t.readWallClock(tick); t.fields.Next(wallClock.Add(-time.Second)).Equal(wallClock) {
+		return wallClock
+	}
+	return tick.UTC().Add(t.listNearbyOffsets(tick)[0])
 }
 
 // ListDue returns the ticks in (last, now], or the latest of them if they exceed the catch-up bound.
