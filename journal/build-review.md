@@ -49,7 +49,26 @@ apart from those that changed a value on purpose. Typed values showed what they 
 attempts, `catch_up: 0` fired 100 ticks and `retry_backoff: 0s` waited a second, because 0 selects the default in the API.
 A file that says so is now refused. So are `max_attempts: 010`, which YAML reads as 8, and `env: {A: ~}`, which gave an empty value.
 
-## Left as it is
+## Second reading
 
-A restored realm that reuses the ID of a lost taint or backfill for other partitions sees the earlier request's outcome.
-So can a want, if the earlier want's answer arrives first. A fix needs the incarnation in the imported ID, which changes stream names.
+A second reader checked the fixes above, and read schedules, retries, expiry, cancels, discovered inputs, outputs, logs,
+lists, checkpoints, job imports and the supervisor. Each fault has a test that fails without its fix.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A want that followed a taint was still satisfied by the tainted instance | A live run succeeded between `TaintCreated` and the step that would cancel it, and the fold gave its outcome to every want | While a taint is open, a success decides no want; the scheduler decides them afterwards |
+| A restored realm that reused the ID of a lost request for other partitions saw the earlier request's outcome | The owner's stream is named by the ID alone | The requester compares the partitions in the owner's first event with its own |
+| After the owner's restore, `taint wait` returned before the local cascade | The import cursor of the lost history had a higher version | Commit times are compared too |
+| A want for a partition that had been built long before expired as "not built" | Expiry was examined before the partition, and the want arrived after its ttl | A partition that was built in time satisfies it |
+| `@daily` with `offset: -1h` in `America/Santiago` skipped 4 September and built 5 September a day early | The skipped midnight fires at 01:00, and the offset was applied to 01:00 | It is applied to the scheduled reading |
+
+Putting the incarnation into imported IDs would let a reused ID succeed, but changes stream names. The comparison costs one
+read of the mirror per imported answer, and per description of a remote taint or backfill. A taint has no failed state, so
+its conflict is an error.
+
+The first fixes showed no liveness fault. Two realms cannot wait for each other at the limit of open taints: the state holds
+only taints that the realm applies itself, and their steps read only local streams. A message waits only for invalidations
+with a lower position, so later ones cannot starve it. Neither reading's fixes add a read between a local want and the start of its process.
+
+Left as it is: a taint stalls builds for up to 30 s per step that keeps failing, and a follower of a canceled run's log can
+end before the worker has stored the remainder.

@@ -63,16 +63,20 @@ func describeBackfill(q *query, realm, id string) (backfill api.Backfill, openSt
 	}
 	backfill = newBackfill(realm, id, created, names)
 	backfill.CreatedAt = first.Time
-	openStream = locateAtOwner(model.KindBackfill, realm, id, created.Partition)
-	if err = q.addBackfillProgress(&backfill, openStream); backfill.State.IsTerminal() {
+	openStream = model.KindBackfill.LocateAtOwner(realm, id, created.Partition)
+	if err = q.addBackfillProgress(&backfill); backfill.State.IsTerminal() {
 		return backfill, "", err
 	}
 	backfill.PendingDelivery = backfill.State == api.BackfillPending || last.Type == model.TypeBackfillCancelRequested
 	return backfill, openStream, err
 }
 
-func (q *query) addBackfillProgress(backfill *api.Backfill, ownerStream string) error {
-	last, isDelivered, err := q.readOwnerEnd(ownerStream)
+func (q *query) addBackfillProgress(backfill *api.Backfill) error {
+	last, isDelivered, err := q.readOwnerEnd(model.KindBackfill, backfill.Realm, backfill.ID, backfill.Partition)
+	if api.CodeOf(err) == api.CodeEventIDConflict {
+		backfill.State, backfill.EndedAt, backfill.Message = api.BackfillFailed, backfill.CreatedAt, api.AsError(err, api.CodeInternal).Message
+		return nil
+	}
 	// The first event has no counts, and decodes to zeros.
 	progress, _ := model.Decode[model.BackfillProgress](last)
 	backfill.SatisfiedCount, backfill.FailedCount, backfill.Message = progress.SatisfiedCount, progress.FailedCount, progress.Message

@@ -281,14 +281,52 @@ func TestWaitForAnotherRealmsTaintIncludesTheLocalCascade(t *testing.T) {
 	runWithHeadquarters(t, func(t *testing.T, hq, _ *testRealm, _ *atomic.Bool) {
 		hq.applyJobs(newSiteJob("forecast/{n}"), newJob("report/{n}", "@site/forecast/{n}"), newJob("summary/{n}", "report/{n}"))
 		hq.build("hq/summary/1")
-		hq.store.Intercept(func(_ []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
-			time.Sleep(10 * time.Millisecond)
-			return commit()
-		})
+		hq.delayAppends(10 * time.Millisecond)
 		for _, name := range []string{"site/forecast/unbuilt", "site/forecast/1"} {
 			id := call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: name}).ID
 			require.Equal(t, api.TaintApplied, call(t, hq.GetTaint, api.GetRequest{ID: id, Wait: true}).State)
 		}
 		requireRefusal(t, hq.GetOutput, api.PartitionRequest{Partition: "hq/summary/1"}, api.CodeNotFound, "tainted")
+	})
+}
+
+func (r *testRealm) delayAppends(delay time.Duration) {
+	r.store.Intercept(func(_ []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+		time.Sleep(delay)
+		return commit()
+	})
+}
+
+func TestWantThatFollowsATaintIsNotSatisfiedByARunThatEndsDuringIt(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		site.applyJobs(newJob("a/{n}"))
+		site.setJobDuration(3 * time.Second)
+		staleRunID := site.getWant(site.createWant("site/a/1")).RunID
+		require.NotEmpty(t, staleRunID)
+		site.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+			if buildtest.HasEventType(appends, model.TypeRunCanceled) {
+				time.Sleep(4 * time.Second)
+			}
+			return commit()
+		})
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "site/a/1"})
+		require.NotEqual(t, staleRunID, hq.build("site/a/1").RunID)
+		require.Equal(t, []string{"succeeded", "succeeded"}, site.readRuns().ListOutcomes())
+	})
+}
+
+func TestWantThatIsDeliveredAfterItsTTLExpiresOnlyIfThePartitionWasBuiltLate(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
+		site.applyJobs(newJob("a/{n}"))
+		isLinkUp.Store(false)
+		for _, id := range []string{"early", "late"} {
+			call(t, hq.CreateWant, api.CreateWantRequest{ID: id, Partition: "site/a/" + id, TTL: api.Duration(time.Minute)})
+		}
+		built := site.build("site/a/early")
+		advanceTime(2 * time.Minute)
+		site.build("site/a/late")
+		isLinkUp.Store(true)
+		require.Equal(t, built.RunID, hq.awaitWant("early", api.WantSatisfied).RunID)
+		hq.awaitWant("late", api.WantExpired)
 	})
 }

@@ -33,6 +33,9 @@ func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintR
 		return api.Taint{}, err
 	}
 	taint, err := q.getTaint(api.GetRequest{ID: id, Wait: owner == o.config.Realm})
+	if api.CodeOf(err) == api.CodeEventIDConflict {
+		return api.Taint{}, err
+	}
 	return taint, describeReadBackError(id, err)
 }
 
@@ -59,20 +62,29 @@ func (q *query) previewCascade(realm string, roots partition.Range) (names []str
 	return names, err
 }
 
-// locateAtOwner returns the stream in which the realm of partitions records the progress of a taint or backfill.
-func locateAtOwner(kind model.Kind, realm, id, partitions string) string {
-	if owner := partition.Realm(partitions); owner != "" && owner != realm {
-		return kind.Stream(owner, model.ImportedID(realm, id))
-	}
-	return kind.Stream(realm, id)
-}
-
-// readOwnerEnd returns the last event of stream, whose realm need not be mirrored.
-func (q *query) readOwnerEnd(stream string) (last api.Event, found bool, err error) {
-	if last, found, err = q.reader.ReadEvent(stream, api.StreamEnd); isAbsent(err) {
+// readOwnerEnd returns the last event that the realm of partitions, which need not be mirrored, has for a taint or
+// backfill. The error has api.CodeEventIDConflict if that realm knows id for other partitions.
+func (q *query) readOwnerEnd(kind model.Kind, realm, id, partitions string) (last api.Event, found bool, err error) {
+	if last, found, err = q.reader.ReadEvent(kind.LocateAtOwner(realm, id, partitions), api.StreamEnd); isAbsent(err) {
 		err = nil
 	}
-	return last, found, err
+	if !found {
+		return last, false, err
+	}
+	conflict, err := q.reader.FindIDConflict(kind, realm, id, partitions)
+	if conflict != "" {
+		return api.Event{}, false, api.Errorf(api.CodeEventIDConflict, "%s", conflict)
+	}
+	return last, true, err
+}
+
+// describeListedTaint shows a taint whose ID conflicts at its owner as not delivered, so that it does not fail the list.
+func describeListedTaint(q *query, realm, id string) (api.Taint, string, error) {
+	taint, openStream, err := describeTaint(q, realm, id)
+	if api.CodeOf(err) == api.CodeEventIDConflict {
+		err = nil
+	}
+	return taint, openStream, err
 }
 
 func describeTaint(q *query, realm, id string) (taint api.Taint, openStream string, err error) {
@@ -84,8 +96,8 @@ func describeTaint(q *query, realm, id string) (taint api.Taint, openStream stri
 	if _, rangeErr := created.ParseRoots(); err != nil || rangeErr != nil {
 		return taint, "", describeMalformed(first, cmp.Or(err, rangeErr))
 	}
-	openStream = locateAtOwner(model.KindTaint, realm, id, created.Partition)
-	last, isDelivered, err := q.readOwnerEnd(openStream)
+	openStream = model.KindTaint.LocateAtOwner(realm, id, created.Partition)
+	last, isDelivered, err := q.readOwnerEnd(model.KindTaint, realm, id, created.Partition)
 	taint = api.Taint{
 		ID: id, Realm: realm, Partition: created.Partition, Reason: created.Reason,
 		State: api.TaintPending, PendingDelivery: !isDelivered, Partitions: []string{}, CreatedAt: first.Time,
@@ -101,7 +113,7 @@ func (q *query) getTaint(request api.GetRequest) (api.Taint, error) {
 	if err != nil || taint.PendingDelivery {
 		return taint, err
 	}
-	ownerStream := locateAtOwner(model.KindTaint, taint.Realm, taint.ID, taint.Partition)
+	ownerStream := model.KindTaint.LocateAtOwner(taint.Realm, taint.ID, taint.Partition)
 	if owner, _ := api.SplitStream(ownerStream); request.Wait && owner != q.config.Realm {
 		if err := q.awaitLocalCascade(owner); err != nil {
 			return taint, err
@@ -129,7 +141,8 @@ func (q *query) awaitLocalCascade(origin string) error {
 	if err := q.fold.awaitState(q.ctx, func(state *model.State) bool {
 		openIDs = slices.Collect(maps.Keys(state.Taints))
 		imported, found := state.Imports[last.Stream]
-		return found && imported.Version >= last.Version
+		// After a restore of origin, the cursor can name a lost event that has a higher version.
+		return found && imported.Version >= last.Version && !imported.Time.Before(last.Time)
 	}); err != nil {
 		return err
 	}
@@ -147,7 +160,7 @@ func (o *Orchestrator) GetTaint(ctx context.Context, request api.GetRequest) (ap
 func (o *Orchestrator) ListTaints(ctx context.Context, request api.BuildListRequest) (list api.TaintList, err error) {
 	q := o.newQuery(ctx)
 	list.Taints, list.Next, err = listing[api.Taint]{
-		kind: model.KindTaint, hasPartition: true, describe: describeTaint,
+		kind: model.KindTaint, hasPartition: true, describe: describeListedTaint,
 		states: formatStates(api.TaintPending, api.TaintApplied),
 		scan:   q.scanByCreation(model.KindTaint, model.TypeTaintCreated, nil),
 		readFields: func(taint api.Taint) listFields {

@@ -84,6 +84,9 @@ func (s *State) endRun(run *Run, outcome RunOutcome, endedAt time.Time) {
 	target.Run = nil
 	target.DiscoveredInputs = mergeNames(target.DiscoveredInputs, outcome.Missing)
 	switch delay, retries := jobspec.ComputeRetryDelay(&run.Job.Job, run.Attempt); {
+	case outcome.State == api.RunSucceeded && len(s.Taints) > 0:
+		// An open taint may reach the new instance, so the scheduler decides the wants after it, from the partition's state.
+		target.FailedAttempts, target.FailedWorker = 0, ""
 	case outcome.State == api.RunSucceeded:
 		s.decideTarget(run.Partition, WantOutcome{State: api.WantSatisfied, RunID: run.ID})
 	case outcome.Reason == ReasonRequested:

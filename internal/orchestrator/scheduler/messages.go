@@ -73,7 +73,7 @@ func (s *Scheduler) importWant(batch *model.Batch, origin, id string, created mo
 	case existing == nil:
 		return s.createOnce(batch, model.KindWant, localID, func() { s.admitWant(batch, localID, created) })
 	case existing.Partition != created.Partition:
-		message := model.FormatMessage("realm %q has an earlier want %q for %s; use another id", s.state.Realm, id, existing.Partition)
+		message := model.DescribeIDConflict(model.KindWant, id, existing.Partition)
 		batch.SendMessage(origin, model.Message{ID: id, WantOutcome: &model.WantOutcome{State: api.WantFailed, Message: message}})
 	case existing.Outcome != nil:
 		batch.SendMessage(origin, model.Message{ID: id, WantOutcome: existing.Outcome})
@@ -84,9 +84,14 @@ func (s *Scheduler) importWant(batch *model.Batch, origin, id string, created mo
 // importWantOutcome reads the want from the store, because it can have been created and answered since the State was folded.
 func (s *Scheduler) importWantOutcome(batch *model.Batch, origin, id string, outcome model.WantOutcome) error {
 	want, err := s.environment.Reader.ReadWant(s.state.Realm, id)
-	if want != nil && want.Outcome == nil && partition.Realm(want.Partition) == origin && !batch.Seals(model.KindWant.Stream(s.state.Realm, id)) {
-		batch.EndWant(id, outcome)
+	if want == nil || want.Outcome != nil || partition.Realm(want.Partition) != origin || batch.Seals(model.KindWant.Stream(s.state.Realm, id)) {
+		return err
 	}
+	conflict, err := s.environment.Reader.FindIDConflict(model.KindWant, s.state.Realm, id, want.Partition)
+	if conflict != "" {
+		outcome = model.WantOutcome{State: api.WantFailed, Message: conflict}
+	}
+	batch.EndWant(id, outcome)
 	return err
 }
 

@@ -58,10 +58,11 @@ func (s *Scheduler) evaluatePartition(name string) (ready *candidate) {
 	s.timers.remove(name)
 	decisionCount, succeeded := s.attemptStep(newPartitionKey(name), func() (err error) {
 		target := s.state.Targets[name]
-		switch {
-		case target == nil || len(target.Wants) == 0:
+		if target == nil || len(target.Wants) == 0 {
 			s.cancelUnneededWork(name, target)
-		case !s.expireWants(name, target) && target.Run == nil:
+		} else if overdue := s.checkDeadlines(name, target); len(overdue) > 0 {
+			err = s.expireWants(name, overdue)
+		} else if target.Run == nil {
 			ready, err = s.resolveTarget(name, target)
 		}
 		return err
@@ -80,8 +81,8 @@ func (s *Scheduler) cancelUnneededWork(name string, target *model.Target) {
 	}
 }
 
-// expireWants reports whether a want has expired, and sets the partition's timer to its next deadline.
-func (s *Scheduler) expireWants(name string, target *model.Target) (hasExpired bool) {
+// checkDeadlines returns the wants whose ttl has passed, and sets the partition's timer to its next deadline.
+func (s *Scheduler) checkDeadlines(name string, target *model.Target) (overdue []*model.Want) {
 	var deadlines []time.Time
 	if target.RetryAt.After(s.environment.RealmTime) {
 		deadlines = append(deadlines, target.RetryAt)
@@ -90,14 +91,26 @@ func (s *Scheduler) expireWants(name string, target *model.Target) (hasExpired b
 		if want.ExpiresAt.After(s.environment.RealmTime) {
 			deadlines = append(deadlines, want.ExpiresAt)
 		} else if !want.ExpiresAt.IsZero() {
-			hasExpired = true
-			s.addDecision(newPartitionKey(name)).EndWant(want.ID, model.WantOutcome{State: api.WantExpired, Message: "the partition was not built within the want's ttl"})
+			overdue = append(overdue, want)
 		}
 	}
 	if len(deadlines) > 0 {
 		s.timers.put(name, slices.MinFunc(deadlines, time.Time.Compare))
 	}
-	return hasExpired
+	return overdue
+}
+
+// expireWants satisfies instead a want that is examined late, but whose partition was built in time.
+func (s *Scheduler) expireWants(name string, overdue []*model.Want) error {
+	head, err := s.environment.Reader.ReadPartition(name)
+	for _, want := range overdue {
+		outcome := model.WantOutcome{State: api.WantExpired, Message: "the partition was not built within the want's ttl"}
+		if head.State == api.PartitionBuilt && !head.Time.After(want.ExpiresAt) {
+			outcome = model.WantOutcome{State: api.WantSatisfied, RunID: head.RunID}
+		}
+		s.addDecision(newPartitionKey(name)).EndWant(want.ID, outcome)
+	}
+	return err
 }
 
 func (s *Scheduler) resolveTarget(name string, target *model.Target) (*candidate, error) {
