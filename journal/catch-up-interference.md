@@ -157,6 +157,10 @@ stays 1.67 at this capacity, and rises from 1.67 to 1.79 at a capacity of 20 MiB
 A probe has about 140 commits, so it can miss new stalls. With 2% from the heal on, the worst of 200 seeds had 20 MiB/s. Repeating probes below 24 MiB/s
 cost a slow disk about a tenth of its rate, and below 12 MiB/s it gained nothing. Neither was kept.
 
+The first version compared that share with one that counts a step as at least 20 commits. With one commit per step, even a slow one stayed below
+the target: 4% of unrelated stalls raised the model's rate from 111 to 149 MiB/s (30 s, 40 seeds). With one denominator for both shares it is 113.
+With two commits per step, the rate is 100 without stalls and fell only from 144 to 128. With 20 or more, nothing changed.
+
 The opposite error remains. If a stall just before the heal covers over 5% of the baseline's commits, the baseline is too high and no probe corrects it.
 In the model, the p99 then rises 3.6 times.
 

@@ -20,11 +20,12 @@ type pacerRun struct {
 	now    time.Time
 	random *rand.Rand
 	// stallShare of the commits take five times as long, at any rate.
-	stallShare float64
+	stallShare     float64
+	commitsPerStep int
 }
 
 func newPacerRun(seed uint64) *pacerRun {
-	return &pacerRun{sample: LoadSample{Leader: "a", CoreCount: 8}, now: startTime, random: rand.New(rand.NewPCG(seed, 2))}
+	return &pacerRun{sample: LoadSample{Leader: "a", CoreCount: 8}, now: startTime, random: rand.New(rand.NewPCG(seed, 2)), commitsPerStep: 20}
 }
 
 // startPacerRun returns after idleTime without catch-up, at a median commit latency of baseline.
@@ -49,7 +50,7 @@ func (r *pacerRun) runFor(duration time.Duration, medianAt func(rate float64) ti
 		r.sample.PacedBytes += uint64(r.pacer.Rate() * PacerInterval.Seconds())
 		meanRate += r.pacer.Rate() / float64(stepCount)
 		median := medianAt(r.pacer.Rate())
-		for range 20 {
+		for range r.commitsPerStep {
 			latency := time.Duration(float64(median) * math.Exp(r.random.NormFloat64()/5))
 			if r.stallShare > 0 && r.random.Float64() < r.stallShare {
 				latency *= 5
@@ -145,6 +146,20 @@ func TestStallsThatCatchUpDidNotCauseDoNotStarveIt(t *testing.T) {
 		}
 		require.Greater(t, meanRateWithNewStalls, rateWithoutStalls/2, "stall share %v", stallShare)
 	}
+}
+
+func TestUnrelatedStallsDoNotRaiseTheRateOfARealmWithFewCommits(t *testing.T) {
+	const baseline, seedCount = 10 * time.Millisecond, 40
+	measureMeanRate := func(stallShare float64) (meanRate float64) {
+		for seed := range uint64(seedCount) {
+			run := newPacerRun(seed)
+			run.commitsPerStep, run.stallShare = 1, stallShare
+			rate, _ := run.startCatchUp(2*time.Minute, baseline).runFor(30*time.Second, newLatencyModel(baseline, 100<<20))
+			meanRate += rate / seedCount
+		}
+		return meanRate
+	}
+	require.InEpsilon(t, measureMeanRate(0), measureMeanRate(0.04), 0.1)
 }
 
 func TestStallsThatEndedBeforeTheCatchUpDoNotLetItDoubleTheP99(t *testing.T) {

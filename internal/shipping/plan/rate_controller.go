@@ -130,7 +130,9 @@ func (c *rateController) adjustRate(step *feedback) {
 	if step.realm.Congested {
 		slowShare = maxSlowShare
 	}
-	factor := 1 + max(c.backgroundShare, minBackgroundShare) + addedSlowShare - slowShare
+	// Both shares must be of sampleCount, or a step with few commits could never exceed the background share.
+	backgroundShare := c.backgroundShare * float64(step.latencies.CountSamples()) / float64(sampleCount)
+	factor := 1 + max(backgroundShare, minBackgroundShare) + addedSlowShare - slowShare
 	if 2*step.latencies.CountAtLeast(time.Duration(overloadFactor*float64(slowLatency))) > sampleCount {
 		factor = fastRateDecrease
 	}
