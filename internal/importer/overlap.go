@@ -17,14 +17,14 @@ const (
 )
 
 // Overlap says what the first lines of a file are if they equal a whole file that
-// was imported earlier. Without IDs, the lines themselves cannot tell.
+// was imported earlier. Without IDs, their content does not determine that.
 type Overlap string
 
 // Values of Overlap. The empty value refuses such a file.
 const (
-	// OverlapSkip takes them for the stored events, because the file has grown.
+	// OverlapSkip treats them as the stored events, because the file has grown.
 	OverlapSkip Overlap = "skip"
-	// OverlapAppend takes them for new events, because it is another file.
+	// OverlapAppend treats them as new events, because it is another file.
 	OverlapAppend Overlap = "append"
 )
 
@@ -50,9 +50,10 @@ type overlapSearch struct {
 	wholeFile           filePrefix
 }
 
-// addPrefix must be called for each line in order.
+// addPrefix must be called for each line in order, from the first one without an ID.
 func (o *overlapSearch) addPrefix(ctx context.Context, prefix filePrefix) error {
-	if o.wholeFile, o.unexamined = prefix, append(o.unexamined, prefix); len(o.unexamined) < maxProbeEvents {
+	o.wholeFile, o.unexamined = prefix, append(o.unexamined, prefix)
+	if len(o.unexamined) < maxProbeEvents {
 		return nil
 	}
 	return o.examinePrefixes(ctx)
@@ -60,7 +61,8 @@ func (o *overlapSearch) addPrefix(ctx context.Context, prefix filePrefix) error 
 
 func (o *overlapSearch) examinePrefixes(ctx context.Context) error {
 	candidates := o.unexamined
-	for o.unexamined = candidates[:0]; len(candidates) > 0; candidates = candidates[1:] {
+	o.unexamined = o.unexamined[:0]
+	for ; len(candidates) > 0; candidates = candidates[1:] {
 		if o.anchor == nil && !candidates[0].hasDerivedID {
 			continue
 		}
@@ -109,7 +111,7 @@ func (o *overlapSearch) probeAnchor(ctx context.Context, anchor *filePrefix, can
 	case code == api.CodeWrongExpectedVersion || code == api.CodeStreamSealed:
 		return false, nil
 	}
-	return false, fmt.Errorf("search for an earlier import of line %d: %w", anchor.lineNumber, err)
+	return false, fmt.Errorf("stopped at line %d: %w", anchor.lineNumber, err)
 }
 
 // selectParts returns the prefixes that supply derived IDs, shortest first. The last is the whole file.

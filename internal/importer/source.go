@@ -67,12 +67,16 @@ func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, erro
 		search     = overlapSearch{store: store}
 		buffer     []byte
 		eventCount int
+		derivesIDs bool
 	)
 	s.parts = []filePrefix{{eventIndex: math.MaxInt, idPrefix: derivedIDPrefix}}
 	err = s.readRecords(func(record record, _ bool) error {
 		buffer = event.EncodeAppends(buffer[:0], []api.StreamAppend{{Stream: record.stream, Events: []api.NewEvent{record.event}}})
 		digest.Write(buffer)
 		eventCount++
+		if derivesIDs = derivesIDs || record.idPrefix != ""; !derivesIDs {
+			return ctx.Err()
+		}
 		return cmp.Or(ctx.Err(), search.addPrefix(ctx, filePrefix{
 			lineNumber: record.lineNumber, eventIndex: eventCount - 1, stream: record.stream, hasDerivedID: record.idPrefix != "",
 			idPrefix: derivedIDPrefix + hex.EncodeToString(digest.Sum(buffer[:0])[:16]) + "-",
