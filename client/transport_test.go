@@ -55,7 +55,7 @@ func TestReadThatFailsBetweenItsReplyAndItsStatusReturnsEachEventOnce(t *testing
 	require.Len(t, list.Streams, 1)
 }
 
-func TestAppendStreamThatEndsForOverloadRefusesItsAppendsAndSparesOtherCalls(t *testing.T) {
+func TestAppendStreamThatEndsForOverloadRefusesItsAppendsAndCancelsNoOtherCall(t *testing.T) {
 	t.Parallel()
 	initStarted, finishInit := make(chan struct{}), make(chan struct{})
 	var streamCount atomic.Int64

@@ -21,7 +21,8 @@ const (
 	pipePollInterval  = 20 * time.Millisecond
 )
 
-var errPipeClosed = errors.New("the reader has closed the pipe, so the consumer will print its last events again; use --limit to consume a fixed count")
+var errPipeClosed = errors.New("the reader has closed the pipe, so the consumer will print its last events again; " +
+	"read the output until EOF, and use --limit instead of head to consume a fixed count")
 
 // pipeOutput delays the acknowledgements of a consumer that prints into a pipe.
 //

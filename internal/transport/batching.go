@@ -34,7 +34,7 @@ func secureSocket(ctx context.Context, socket net.Conn, handshake func(context.C
 // By itself, crypto/tls writes each record with its own system call and returns one
 // record from each Read. A log transfer would then also wake its receiver, write
 // to the file and report progress for every 16 KiB. Calls of at most one record
-// pass through, and an idle connection holds no buffer.
+// pass through and use no buffer.
 type batchingConn struct {
 	net.Conn
 	socket                *recordSocket

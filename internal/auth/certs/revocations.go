@@ -10,7 +10,7 @@ import (
 )
 
 // Revocations is the union of revocation lists of one CA. The list with the highest
-// number would not do: a CA that was restored from a backup numbers its lists anew,
+// number is not sufficient: a CA that was restored from a backup numbers its lists anew,
 // and they omit what was revoked after the backup.
 type Revocations []*x509.RevocationList
 
