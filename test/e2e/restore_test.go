@@ -424,3 +424,25 @@ func TestVerifyRepairsDamageAndFailsWhenNoPeerCan(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, leftovers)
 }
+
+func TestSiteIsRestoredFromTheMirrorAgainWhetherOrNotItHasShipped(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.WaitForMirror("hq", "site-01")
+	var lostCursor api.Cursor
+	for _, ships := range []bool{false, true, true} {
+		local.Cut("site-01")
+		local.replaceAllDisks("site-01")
+		local.waitUntilSiteIsDisconnected()
+		local.requireSuccess("site-01", "restore", local.formatMirrorFlag(), "--yes")
+		local.appendEvents("site-01", 20)
+		if ships {
+			local.Heal("site-01")
+			local.requireMirrored("hq", "site-01")
+		} else {
+			events := local.replay("site-01-1", "site-01")
+			lostCursor = events[len(events)-1].Cursor
+		}
+	}
+	_, err := local.NewClient("site-01").ReadEvents(t.Context(), api.ReadEventsRequest{Realm: "site-01", After: lostCursor})
+	require.ErrorContains(t, err, "belongs to another history")
+}
