@@ -108,4 +108,17 @@ Thirteen bugs were planted, in two copies, and run against the tests that docs/g
 | A success is not conditional on its inputs' versions; a unary conflict is not redacted | Other tests assert these, and are now named. |
 | A damaged node serves stale reads | None. The test's node is empty, which a second condition refuses. |
 
+These runs found no violation. The host had a load average of 70 to 230, and the data was on tmpfs. All but the upgrade had TLS.
+The first two precede the fix.
+
+| Seed | Nodes | Faults for | Faults | Acknowledged events |
+| --- | --- | --- | --- | --- |
+| 1719133283, as `make audit` | 15 | 120 s | 120 | 51,086 |
+| 31093312, up to 500 events per stream and append; kills, disks, outages, links and members | 8 | 240 s | 137 | 1,823,230 |
+| 2099031818, all classes but `full`, with the throwaway clients | 15 | 150 s | 350 | 8,600 |
+| 76361116; full disks, kills, outages, partitions and links | 8 | 100 s | 48 | 33,623 |
+| 1842151103, rolling upgrade from 81a38e8; kills, links and workers | 6 | 80 s | 71 | 42,850 |
+| 3458660984, as `make audit` | 15 | 120 s | 192 | 225,635 |
+| 3734670228, all classes but `full`, with the throwaway clients | 15 | 120 s | 277 | 142,526 |
+
 Not checked on histories of the fault suite: what only the throwaway clients covered, and builds as a restricted user.
