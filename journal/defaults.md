@@ -56,6 +56,8 @@ stored first, and one append with an impossible expected version tests 5,000 of 
 
 **Backward reads.** Taking 0 for the newest event would keep the Go type, but a hand-written pagination that reaches 0 would then
 start over. A pointer makes the compiler name each use.
+In gRPC the new default was itself a wrong answer: an earlier client omits a start of 0, and silently got the newest event.
+The node cannot distinguish the two, so gRPC now refuses a backward read without a start. The Go client always sends one.
 
 **Pipes.** An empty buffer is not enough, because `head` reads a block and discards the rest. Waiting after each page would allow
 four pages per second, so the acknowledgements trail the writes instead.

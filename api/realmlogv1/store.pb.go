@@ -766,8 +766,8 @@ func (x *Event) GetEndsAppend() bool {
 type ReadStreamRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	// The first version returned. If it is omitted, a forward read starts at 0
-	// and a backward read at the last version, as it does from any later version.
+	// The first version returned. If it is omitted, a forward read starts at 0 and a
+	// backward read is refused. From past the end, a backward read starts at the last version.
 	FromVersion *int64 `protobuf:"varint,2,opt,name=from_version,json=fromVersion,proto3,oneof" json:"from_version,omitempty"`
 	Backward    bool   `protobuf:"varint,3,opt,name=backward,proto3" json:"backward,omitempty"`
 	// At most 10,000; 0 means 1,000. A page is also cut after 8 MiB.

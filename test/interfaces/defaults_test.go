@@ -35,7 +35,7 @@ func TestEmptyEventIDFlagIsRefused(t *testing.T) {
 	require.NotContains(t, local.RunCommand("hq", "streams").Stdout, "hq/a")
 }
 
-func TestBackwardStreamReadWithoutAStartBeginsAtTheNewestEvent(t *testing.T) {
+func TestBackwardStreamReadWithoutAStartBeginsAtTheNewestEventOrIsRefused(t *testing.T) {
 	t.Parallel()
 	local, node := startSingleNode(t)
 	node.post(t, "/v1/streams/hq/a", formatAppend(0, 3, "0"))
@@ -51,7 +51,14 @@ func TestBackwardStreamReadWithoutAStartBeginsAtTheNewestEvent(t *testing.T) {
 	connection, err := grpc.NewClient(local.Node("hq-1").GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	defer connection.Close()
-	for expectedVersion, from := range map[int64]*int64{2: nil, 0: new(int64(0))} {
+	withoutStart := &pb.ReadStreamRequest{Stream: "hq/a", Backward: true}
+	_, err = pb.NewStoreClient(connection).ReadStream(t.Context(), withoutStart)
+	require.ErrorContains(t, err, "needs from_version")
+	pages, err := pb.NewStoreClient(connection).SubscribeStream(t.Context(), withoutStart)
+	require.NoError(t, err)
+	_, err = pages.Recv()
+	require.ErrorContains(t, err, "needs from_version")
+	for expectedVersion, from := range map[int64]*int64{2: new(int64(api.StreamEnd)), 0: new(int64(0))} {
 		page, err := pb.NewStoreClient(connection).ReadStream(t.Context(), &pb.ReadStreamRequest{Stream: "hq/a", FromVersion: from, Backward: true})
 		require.NoError(t, err)
 		require.Equal(t, expectedVersion, page.Events[0].Version)

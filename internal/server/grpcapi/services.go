@@ -16,7 +16,7 @@ import (
 func describeStoreService(store storeServer) *grpc.ServiceDesc {
 	backend := store.backend
 	description := replaceReadHandlers(pb.Store_ServiceDesc, map[string]grpc.MethodHandler{
-		"ReadStream":  newReadHandler(wire.FromReadStreamRequest, backend.ReadStream, encodeStreamPage),
+		"ReadStream":  newReadHandler(wire.FromReadStreamRequest, store.readStreamPage, encodeStreamPage),
 		"ReadEvents":  newReadHandler(wire.FromReadEventsRequest, backend.ReadEvents, encodeEventPage),
 		"ListStreams": newReadHandler(fromListStreamsRequest, backend.ListStreams, wire.EncodeStreamList),
 	})

@@ -41,8 +41,27 @@ func (s storeServer) AppendStream(stream pb.Store_AppendStreamServer) error {
 	return newAppendStream(stream, s.backend, s.admission).run()
 }
 
-func (s storeServer) SubscribeStream(request *pb.ReadStreamRequest, stream pb.Store_SubscribeStreamServer) error {
-	return sendPages(stream, service.ReadStreamPages(stream.Context(), s.backend, wire.FromReadStreamRequest(request)), encodeStreamPage)
+// checkBackwardStart refuses an ambiguous request: stubs without field presence omit a start of 0.
+func checkBackwardStart(request *api.ReadStreamRequest) error {
+	if request.Backward && request.From == nil {
+		return api.Errorf(api.CodeInvalidArgument, "a backward read needs from_version; pass %d to start at the newest event", api.StreamEnd)
+	}
+	return nil
+}
+
+func (s storeServer) readStreamPage(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	if err := checkBackwardStart(&request); err != nil {
+		return api.StreamPage{}, err
+	}
+	return s.backend.ReadStream(ctx, request)
+}
+
+func (s storeServer) SubscribeStream(message *pb.ReadStreamRequest, stream pb.Store_SubscribeStreamServer) error {
+	request := wire.FromReadStreamRequest(message)
+	if err := checkBackwardStart(&request); err != nil {
+		return wire.ToStatusError(err)
+	}
+	return sendPages(stream, service.ReadStreamPages(stream.Context(), s.backend, request), encodeStreamPage)
 }
 
 func (s storeServer) SubscribeEvents(request *pb.ReadEventsRequest, stream pb.Store_SubscribeEventsServer) error {
