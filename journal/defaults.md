@@ -40,7 +40,7 @@ The first review left these six with a note in the manual.
 | A user name that is removed and added again | Its unrevoked certificates authenticated again | Certificates issued before the removal stay invalid |
 | Two restores over HTTP or gRPC with one `incarnation_id` | Equal cursors for different events | Each starts its own incarnation after the fence's |
 | Importing a file without IDs again after it has grown | Its old lines were stored twice | Refused until `--overlap` says whether they are new |
-| A backward stream read in Go or gRPC without a start | It started at version 0 | The start is optional, and defaults to the newest event |
+| A backward stream read in Go or gRPC without a start | It started at version 0 | Go starts at the newest event, and gRPC refuses it |
 | `replay --consumer` into a pipe whose reader exits | Events in the pipe's buffer counted as printed | A page counts once it is read and the reader has stayed for 250 ms |
 
 **Users.** `user` commands lack the CA's key, so they cannot revoke. `NotBefore` is 1970 for boards without a clock, so the issue
