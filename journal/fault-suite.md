@@ -83,3 +83,10 @@ its HTTP client taking `"metadata": null` for stored bytes. The host had 32 core
 
 None of these runs reached the 524,288 events per log at which an index is first written to a file. The scripted damage
 test does, and a default soak does after about 20 minutes.
+
+## Plans that do not share the host
+
+After a second extended plan was added, one run under the race detector failed `prompt_refusal`, with refusals of 3.1 to 3.4 s.
+Local appends took up to 4.1 s in the same seconds. The suite alone had 64 to 135 runnable threads on 32 cores, with about
+40 instrumented commands running at once, and other work ran beside it. With one extended plan among the others it was still 59 to 100.
+Both now run by themselves, with unchanged limits, loads and seeds. The highest sample is 51, and the suite takes a minute longer.

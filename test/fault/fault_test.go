@@ -62,7 +62,6 @@ func newShortPlan(seed uint64, shape harness.Shape, classes ...string) plan {
 
 // requireCoverage runs p and requires that its history has operations of each of the named kinds.
 func requireCoverage(t *testing.T, p plan, countNames ...string) {
-	t.Parallel()
 	counts := runPlan(t, p).Counts
 	for _, name := range append(countNames, "faults", "append/ok", "read/ok", "replay/ok", "subscription/ok") {
 		require.Positive(t, counts[name], name)
@@ -70,6 +69,7 @@ func requireCoverage(t *testing.T, p plan, countNames ...string) {
 }
 
 func TestPromisesHoldUnderProcessAndClockFaults(t *testing.T) {
+	t.Parallel()
 	p := newShortPlan(1, harness.Shape{HQNodes: 5}, classKill, classPause, classOutage, classClock)
 	requireCoverage(t, p, "append/duplicate", "append/wrong_expected_version", "append/event_id_conflict", "append/outcome_unknown")
 }
@@ -78,6 +78,7 @@ func TestPromisesHoldWithoutIOUring(t *testing.T) {
 	t.Parallel()
 	for systemCall := range deniableSystemCalls {
 		t.Run(systemCall, func(t *testing.T) {
+			t.Parallel()
 			p := newShortPlan(9, harness.Shape{HQNodes: 3}, classKill, classOutage)
 			p.deniedSystemCall = systemCall
 			requireCoverage(t, p)
@@ -86,23 +87,28 @@ func TestPromisesHoldWithoutIOUring(t *testing.T) {
 }
 
 func TestPromisesHoldUnderPeerPartitions(t *testing.T) {
+	t.Parallel()
 	requireCoverage(t, newShortPlan(2, harness.Shape{HQNodes: 5}, classPartition))
 }
 
 func TestPromisesHoldUnderDiskFaults(t *testing.T) {
+	t.Parallel()
 	requireCoverage(t, newShortPlan(3, harness.Shape{Sites: 1, Nodes: 3, HQNodes: 5}, classDisk, classOutage), "remote_read/ok")
 }
 
 func TestPromisesHoldUnderWorkerFaults(t *testing.T) {
+	t.Parallel()
 	requireCoverage(t, newShortPlan(4, harness.Shape{HQNodes: 3, Workers: 3}, classWorker, classKill), "want/ok", "run/RunSucceeded", "run/RunFailed")
 }
 
 func TestPromisesHoldInANetworkThatIsNeverWhole(t *testing.T) {
+	t.Parallel()
 	p := newShortPlan(5, harness.Shape{Sites: 3, Nodes: 1, HQNodes: 3, Workers: 1}, classLink, classKill)
 	p.hasRandomTopology, p.OperationsPerSecond = true, 60
 	requireCoverage(t, p, "remote_append/ok", "remote_read/ok", "run/RunSucceeded")
 }
 
+// newExtendedPlan returns a plan that is sized for all cores, so its test must not be parallel.
 func newExtendedPlan(seed uint64, shape harness.Shape, classes ...string) plan {
 	p := newShortPlan(seed, shape, classes...)
 	// A quarter of these requests start a process, so the rate follows the count of cores.
@@ -122,10 +128,12 @@ func TestBuildQueriesAgreeWithTheLogUnderFaults(t *testing.T) {
 }
 
 func TestPromisesHoldWhileMembersAreReplaced(t *testing.T) {
+	t.Parallel()
 	requireCoverage(t, newShortPlan(7, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 5}, classMember, classOutage), "remote_read/ok")
 }
 
 func TestAppendsAcrossASilentLinkAreRefusedPromptly(t *testing.T) {
+	t.Parallel()
 	p := newShortPlan(8, harness.Shape{Sites: 1, Nodes: 3, HQNodes: 3}, classLink)
 	p.linkOutage = time.Hour
 	requireCoverage(t, p, "unroutable_append/owner_unreachable")
