@@ -1,7 +1,7 @@
 # Following a want to its output
 
 The orchestrator was read along the path of one want, from the client through the scheduler and a worker to headquarters,
-by a reader who had not written it. All faults below were found by reading; no fault run or simulation seed had shown them.
+by a model that had not written it. All faults below were found by reading; no fault run or simulation seed had shown them.
 None gives two live runs or a second terminal event: the store's conditions exclude those, whatever the scheduler decides.
 
 ## Faults
@@ -51,7 +51,7 @@ A file that says so is now refused. So are `max_attempts: 010`, which YAML reads
 
 ## Second reading
 
-A second reader checked the fixes above, and read schedules, retries, expiry, cancels, discovered inputs, outputs, logs,
+A second model checked the fixes above, and read schedules, retries, expiry, cancels, discovered inputs, outputs, logs,
 lists, checkpoints, job imports and the supervisor. Each fault has a test that fails without its fix.
 
 | Fault | Cause | Fix |

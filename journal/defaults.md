@@ -90,7 +90,7 @@ four pages per second, so the acknowledgements trail the writes instead.
 | `bench`; `dev` without `--data-dir` | The first ignores `REALMLOG_ENDPOINT`. The second says at its start that it deletes its data |
 | `--insecure`, `--stale`, `--overwrite`, `--pass-env`, `--job-cert`, `relays`, `trusted_realms`, `remote_appends` with TLS, `founding_id=current` | Off by default |
 | The Go client | Credentials need TLS, reads are linearizable, and an omitted `ExpectedVersion` is 0, which is checked |
-| Limits of size, connections, memory, disk space and open wants | A request waits or is refused, and a killed node recovers. A cut list or page has a continuation |
+| Limits of size, connections, memory, disk space and open wants | A request waits or is refused, and a killed node recovers. A cut list or page has a continuation or is marked as truncated |
 | A schedule's `catch_up`; a lease lost in an outage; a truncated log | They cost derived data only |
 | Warnings that truncate, rebuild or set aside data | They concern indexes, checkpoints, or bytes that contradict the committed history |
 | Warnings that skip a build event, a run's result or a saved revocation list | The event stays in the log, the run ends with its lease, and the configured list still applies |

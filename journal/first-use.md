@@ -49,7 +49,7 @@ them. Hidden copies that refuse a value leave the client commands unchanged.
 With that checker, 55 variants of a node's file and a users file gave 28 unchanged results and 27 refusals.
 
 The README compiled the binary twice, with `go run` and then with the other flags of `make build`, which took 47 s more.
-It used mirror, prefix and want without a definition, and no page defined position, cursor or founding. Its session now builds
+It used mirror, prefix and want without a definition, and no page defined position, cursor or founding. Its example now builds
 once and is a test, and [Concepts](../docs/concepts.md) has the terms.
 
 ## Not changed
