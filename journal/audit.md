@@ -122,3 +122,22 @@ The first two precede the fix.
 | 3734670228, all classes but `full`, with the throwaway clients | 15 | 120 s | 277 | 142,526 |
 
 Not checked on histories of the fault suite: what only the throwaway clients covered, and builds as a restricted user.
+
+## Third audit
+
+A model that had written none of the code repeated the check on bf0869f, after the last fix. Every test and check that docs/guarantees.md
+names exists. The page lacked five promises and several limits, among them that the memory budgets are not a hard bound and that builds resume beside a stalled taint.
+
+These are all runs, and none found a violation. Each was `make audit`: TLS, 15 nodes, 6 workers and 120 s of faults. Two or three ran at once on 20 cores,
+at a load average of up to about 120.
+
+| Seed | Data | Faults | Acknowledged events | Longest time without an acknowledgement |
+| --- | --- | --- | --- | --- |
+| 1594669296 | tmpfs | 162 | 170,358 | 3.6 s |
+| 1225263553 | ext4 | 172 | 176,370 | 3.1 s |
+| 1777461902 | tmpfs | 189 | 197,125 | 3.3 s |
+| 1121671068, with `full` in place of `disk` and `member` | tmpfs | 169 | 142,699 | 2.0 s |
+| 4104655711, with the throwaway clients of the second audit | tmpfs | 209 | 235,173 | 3.0 s |
+
+In the last run, those clients checked 217,000 events each from server-sent events and killed consumers, 48 imports, 75 backups, 1,654 runs and
+12 KurrentDB subscriptions. `prompt_refusal` examined no append in any of the five, so only [its own plan](fault-suite.md#plans-that-do-not-share-the-host) checks that promise.

@@ -90,3 +90,17 @@ After a second extended plan was added, one run under the race detector failed `
 Local appends took up to 4.1 s in the same seconds. The suite alone had 64 to 135 runnable threads on 32 cores, with about
 40 instrumented commands running at once, and other work ran beside it. With one extended plan among the others it was still 59 to 100.
 Both now run by themselves, with unchanged limits, loads and seeds. The highest sample is 51, and the suite takes a minute longer.
+
+**A review did not confirm that the suite's own load was the cause.** The plan ran under the race detector on 20 cores, beside the other plans as they were
+before this change. Each cell is one run, with the slowest of 83 refusals in ms:
+
+| Beside | 81a38e8 | 95b9fa5 |
+| --- | --- | --- |
+| Only each other; tmpfs | 3 | 4 |
+| The other plans; tmpfs | 17 | 13 |
+| The other plans; ext4 | 8 | 18 |
+| Two copies of the other plans; ext4 | 5 | 19 |
+
+In the last two rows, 81a38e8 started its load 30 to 45 s later and met less contention. All plans passed. So there is no sign of a regression, but 50 to 100 runnable threads
+do not explain 3 s either. Two of the late refusals ended 40 ms apart in two realms that had no link, which points to a stall of the host or of the test process
+rather than of a node. Its source is unknown, and the history of the failed run was not kept.
