@@ -59,14 +59,14 @@ RELEASE ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unkn
 DIST_DIR ?= dist
 DIST_ARCHITECTURES ?= amd64 arm64
 
-# One archive per architecture, with the binary, deploy/ and docs/.
+# One archive per architecture, with the binary, the changelog, deploy/ and docs/.
 .PHONY: dist
 dist:
 	set -e; for architecture in $(DIST_ARCHITECTURES); do \
 		name=realmlog-$(RELEASE)-linux-$$architecture; \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -trimpath \
 			-ldflags '-X github.com/kolvana/realmlog/internal/cli.release=$(RELEASE)' -o "$(DIST_DIR)/$$name/realmlog" ./cmd/realmlog; \
-		cp -R deploy docs "$(DIST_DIR)/$$name/"; \
+		cp -R CHANGELOG.md deploy docs "$(DIST_DIR)/$$name/"; \
 		tar -C "$(DIST_DIR)" --owner=0 --group=0 -czf "$(DIST_DIR)/$$name.tar.gz" "$$name"; \
 		rm -r "$(DIST_DIR)/$$name"; \
 	done
