@@ -249,3 +249,35 @@ Every gate failure had a p99 ratio above 2. The third TLS catch-up, in the run w
 | Headquarters p99 before, ms | 5.57 (4.90-5.92) | 4.51 (4.03-5.38) | 1.24; the ranges overlap | 4.64 (4.26-9.98) |
 | During | 12.10 (10.88-14.66) | 10.56 (9.22-10.62) | 1.15 | 11.07 (11.01-47.87) |
 | Worst site's p99 ratio | 1.85 (1.56-1.92) | 2.03 (1.53-2.65) | 0.91, which is worse | 2.50 (1.90-6.23) |
+
+## Baseline and TLS, bf0869f
+
+The same commands and seeds as for b0d5442, alternately on a new machine, but each TLS run directly followed its plain one.
+The CPU wait was 745, 5 and 1 s for `baseline`, in 90, 67 and 67 s, and 1, 5 and 5 s for bf0869f, in about 89 s each. So the first
+run of `baseline` met a contended host; it is included in the medians and ranges. Every command exited with status 0, no
+local append failed, and there was no spurious election.
+
+| | `baseline` | bf0869f | With `--tls` |
+| --- | --- | --- | --- |
+| p50 at 750/s, ms | 1.82, 1.06, 1.10 | 0.96, 1.11, 1.03 | |
+| p99 at 750/s | 5.95, 1.58, 1.70 | 1.45, 1.81, 1.62 | |
+| Its CPU-s per million | 3,100, 2,433, 2,510 | 1,533, 1,767, 1,623 | |
+| p50 at 10,000/s, ms | 3.70, 1.81, 1.75 | 1.68, 1.85, 1.75 | |
+| p99 at 10,000/s | 14.85, 6.56, 5.06 | 2.90, 3.07, 2.98 | |
+| Its CPU-s per million | 285, 379, 376 | 274, 283, 280 | |
+| 3,072 in flight: thousand/s | 145, 238, 253 | 428, 440, 427 | 422, 433, 422 |
+| Its p99, ms | 46.34, 28.42, 26.75 | 13.25, 13.63, 12.99 | 13.63, 13.12, 13.25 |
+| Its CPU-s per million | 33.0, 26.0, 25.0 | 18.8, 19.2, 20.1 | 20.5, 20.9, 21.9 |
+| Replay, million events/s | 2.14, 2.30, 2.29 | 2.77, 2.86, 2.80 | |
+| In merged order | 2.40, 2.70, 2.65 | 2.96, 3.11, 3.05 | |
+| Kill, ms | 27, 27, 22 | 23, 22, 26 | |
+| Pause, ms | 1,018, 1,015, 1,010 | 935, 941, 938 | |
+| Catch-up, thousand events/s | 355, 554, 577 | 1,481, 1,796, 1,606 | 1,196, 1,919, 1,730 |
+| Its seconds | 22.61, 14.48, 13.91 | 5.42, 4.47, 5.00 | 6.71, 4.18, 4.64 |
+| Until indexed | | 5.54, 4.49, 5.11 | 6.84, 4.23, 4.81 |
+| Headquarters p99 before, ms | 25.22, 5.44, 4.51 | 3.86, 4.02, 4.10 | 3.54, 4.16, 4.42 |
+| During | 50.18, 10.05, 10.11 | 8.19, 9.22, 8.06 | 8.16, 8.96, 8.96 |
+| Headquarters p99 ratio | 1.99, 1.85, 2.24 | 2.12, 2.29, 1.97 | 2.31, 2.15, 2.03 |
+| Worst site's p99 during, ms | 46.08, 10.82, 9.73 | 7.74, 8.77, 9.34 | 8.51, 9.09, 9.41 |
+| Worst site's p99 ratio | 1.73, 2.07, 1.87 | 1.98, 2.18, 1.92 | 2.02, 2.08, 1.88 |
+| Gate holds | no, no, no | no, no, yes | no, no, no |
