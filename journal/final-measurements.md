@@ -281,3 +281,54 @@ local append failed, and there was no spurious election.
 | Worst site's p99 during, ms | 46.08, 10.82, 9.73 | 7.74, 8.77, 9.34 | 8.51, 9.09, 9.41 |
 | Worst site's p99 ratio | 1.73, 2.07, 1.87 | 1.98, 2.18, 1.92 | 2.02, 2.08, 1.88 |
 | Gate holds | no, no, no | no, no, yes | no, no, no |
+
+## Peers, bf0869f
+
+The same invocations as for 8340308, on a new machine. The catch-up and append rows had a CPU wait of 44, 11 and 61 s in 204, 190
+and 215 s. The other rows had 0.7, 3.2 and 0.9 s in about 184 s each. No trial failed, and realmlog had no spurious election in the
+failover trials.
+
+Two slow runs were not traced. The catch-up of seed 3 was again in the run with the highest CPU wait. At 750/s, seed 2 had a high
+p99 for realmlog and, directly afterwards, for NATS, but not for etcd; that run's CPU wait was low.
+
+| Catch-up | Thousand events/s | Seconds | Live p99 at headquarters, ms |
+| --- | --- | --- | --- |
+| `realmlog` | 1,630, 1,710, 770 | 4.93, 4.69, 10.4 | 12.4, 11.3, 14.5 |
+| Until indexed | 1,620, 1,700, 768 | | |
+| `nats:cores=6` | 199, 215, 217 | 4.06, 3.74, 3.71 | 115, 123, 153 |
+| `nats:cores=4:sourced` | 18.8, 19.2, 18.6 | 8.84, 8.66, 8.91 | 8.26, 9.28, 9.02 |
+
+realmlog's p99 ratio at headquarters was 2.44, 2.06 and 2.42, above the gate's 2. It resumed after 0.312, 0.549 and 0.746 s.
+
+| Closed loop | In flight | Thousand appends/s | p99, ms | CPU-s per million |
+| --- | --- | --- | --- | --- |
+| `realmlog` | 1,024 | 193, 188, 193 | 11.0, 10.7, 10.4 | 28.1, 29.0, 28.3 |
+| | 3,072 | 366, 337, 348 | 17.3, 18.7, 18.6 | 20.1, 22.4, 21.1 |
+| | 4,096 | 383, 414, 410 | 22.1, 21.5, 21.4 | 20.6, 19.6, 19.8 |
+| | 5,120 | 455, 453, 437 | 24.2, 24.7, 25.7 | 19.1, 19.5, 19.8 |
+| `nats:cores=6:streams=10` | 1,024 | 31.9, 31.2, 34.1 | 81.4, 80.4, 62.2 | 314, 314, 310 |
+| | 3,072 | 35.3, 50.6, 48.3 | 498, 259, 270 | 282, 215, 221 |
+| | 4,096 | 56.4, 50.6, 54.8 | 268, 281, 322 | 204, 210, 203 |
+| | 5,120 | 62.6, 61.2, 61.8 | 266, 255, 330 | 184, 187, 192 |
+| `nats:cores=1` | 1,024 | 39.0, 30.5, 35.9 | 53.8, 64.5, 56.3 | 68.2, 88.2, 79.3 |
+| | 3,072 | 25.1, 27.7, 37.7 | 518, 963, 356 | 109, 97.5, 73.9 |
+| | 4,096 | 17.0, 25.5, 16.5 | 1,230, 1,100, 1,300 | 156, 104, 164 |
+| | 5,120 | 17.5, 18.8, 14.8 | 975, 1,220, 1,690 | 147, 142, 167 |
+| `etcd:cores=6` | 1,024 | 32.3, 27.9, 29.6 | 60.2, 69.6, 66.6 | 345, 404, 382 |
+| | 3,072 | 27.7, 29.1, 27.7 | 170, 172, 166 | 405, 379, 404 |
+| | 4,096 | 31.3, 28.7, 27.1 | 209, 216, 248 | 357, 383, 406 |
+| | 5,120 | 29.6, 30.2, 26.3 | 242, 248, 262 | 365, 366, 398 |
+
+| | realmlog | NATS | etcd |
+| --- | --- | --- | --- |
+| p50 at 750/s, ms | 1.06, 1.02, 1.22 | 1.90, 1.89, 2.26 | 1.91, 1.79, 2.22 |
+| p99 at 750/s | 1.64, 7.97, 1.94 | 2.72, 13.2, 3.20 | 3.33, 3.01, 3.74 |
+| p50 at 10,000/s | 1.84, 2.11, 1.99 | 9.34, 11.7, 10.8 | 3.49, 3.92, 3.39 |
+| p99 at 10,000/s | 3.14, 3.63, 3.49 | 19.1, 28.7, 21.8 | 7.81, 12.4, 7.94 |
+| Replay, thousand events/s | 2,690, 2,500, 2,570 | 308, 332, 326 | 397, 385, 371 |
+| Disk bytes | 37.6, 37.6, 37.7; with the WAL 56.7, 56.1, 56.1 | 121 in each run | 413 in each run |
+| Kill, ms | 24, 23, 25; 24, 30, 27; 22, 28, 24 | 4,880; 6,640; 5,600 | 1,160, 1,130, 1,170; 964, 1,030, 1,210; 1,560, 925, 1,450 |
+| Pause, ms | 939, 930, 939; 942, 936, 936; 930, 941, 936 | 5,330; 5,130; 6,460 | 1,080, 951, 1,270; 1,080, 1,300, 1,700; 936, 1,080, 1,010 |
+
+With 3,072 in flight, `realmlog bench append` reached 428,000/s in the previous section, against 348,000/s here. The machine and
+the load generator's executable differed; their effects were not separated.
