@@ -332,3 +332,35 @@ realmlog's p99 ratio at headquarters was 2.44, 2.06 and 2.42, above the gate's 2
 
 With 3,072 in flight, `realmlog bench append` reached 428,000/s in the previous section, against 348,000/s here. The machine and
 the load generator's executable differed; their effects were not separated.
+
+## Builds, disks, links and interfaces, bf0869f
+
+The same commands as for 93cf145 and 9863065, with seeds 1 to 3, on a new machine. The host was contended: the CPU wait was
+326, 181 and 85 s in about 85 s each. Every command exited with status 0, every gate held, and there was no spurious election.
+
+| | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| Wants | 1,021 | 998 | 1,032 |
+| Want to start: p50, p99, maximum, ms | 8.58, 11.90, 14.78 | 9.47, 13.82, 16.90 | 8.64, 12.29, 13.12 |
+| 30,000 no-op runs, per second | 2,945 | 2,374 | 2,673 |
+| Elections after a kill, ms | 56, 44, 35 | 56, 48, 45 | 49, 41, 39 |
+| Takeovers after them, ms | 16, 20, 14 | 18, 16, 18 | 15, 46, 39 |
+| Four cores: thousand appends/s; p99, ms | 395; 16.77 | 307; 18.30 | 362; 16.19 |
+| 10 ms fsync, 3,072 in flight: the same | 126; 34.05 | 121; 39.68 | 124; 37.12 |
+| 10 ms fsync, 750/s: p99, ms | 24.32 | 24.83 | 24.06 |
+
+| | 2 Mbit/s | 2 Mbit/s, random, `--rate 100` | 50 Mbit/s | 50 Mbit/s, random |
+| --- | --- | --- | --- | --- |
+| Catch-up, s | 12.2, 12.2, 12.5 | 9.3, 9.1, 9.3 | 10.2, 10.2, 10.4 | 10.0, 10.1, 9.8 |
+| Utilization, % | 100, 100, 100 | 76.7, 77.8, 76.9 | 99.0, 98.2, 98.5 | 95.7, 97.6, 97.4 |
+| Bytes per event | 29.9, 29.9, 30.0 | 283.7, 283.1, 281.8 | 29.8, 29.8, 29.8 | 278.0, 277.3, 277.9 |
+| Live | 37.7, 37.6, 37.5 | 299.4, 299.6, 299.5 | 38.1, 38.0, 38.1 | 281.6, 282.2, 282.1 |
+| Resumption, s | 2.39, 2.32, 2.59 | 3.41, 3.19, 3.33 | 0.60, 0.49, 0.71 | 0.61, 0.93, 0.57 |
+| Forwarded p99, ms; none failed | 1,114, 999, 991 | 1,483, 1,262, 1,253 | 231, 180, 189 | 233, 201, 186 |
+| Freshness p99, ms | 473, 457, 451 | 469, 449, 453 | 191, 199, 182 | 226, 204, 203 |
+| Headquarters p99 during, ms | 39.7, 15.8, 5.8 | 46.9, 17.4, 13.4 | 27.9, 4.9, 5.6 | 49.2, 11.0, 5.3 |
+| Its ratio | 0.74, 0.45, 0.27 | 1.17, 0.40, 0.35 | 0.93, 0.33, 1.36 | 0.91, 0.31, 0.27 |
+| Site p99 during, ms | 41.2, 15.9, 7.4 | 45.1, 12.7, 8.3 | 27.8, 6.2, 7.5 | 45.1, 13.2, 6.8 |
+| Its ratio | 0.95, 0.41, 0.33 | 1.19, 0.29, 0.28 | 0.86, 0.38, 1.14 | 0.70, 0.32, 0.33 |
+
+Most ratios are below 1 because the p99 before the heal was high, so these gates are no evidence for the pacer.
