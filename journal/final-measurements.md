@@ -122,10 +122,25 @@ The low utilization is a fixed loss, not a lower rate. On another machine, three
 
 Of 960,000 offered appends, 355,268, 377,135 and 464,126 failed. `unsent_count` was 361,645, 386,096 and 501,998.
 
-`make bench-interfaces` ran once. Its rates and latencies are in performance.md, except for two rows:
+`make bench-interfaces` ran once. Cells are thousands of events per second, with the p99 in ms in parentheses.
 
-| | Go client | Plain gRPC | HTTP | Server-sent events | CLI | KurrentDB adapter |
+| Operation | Go client | Plain gRPC | HTTP | Server-sent events | CLI | KurrentDB adapter |
 | --- | --- | --- | --- | --- | --- | --- |
+| Append, 1,000 writers | 176 (13) | 64 (27) | 46 (106) | | 91, an import | 36 (49) |
+| Append to one stream | 192 (10) | 67 (24) | 56 (70) | | 103 | 36 (56) |
+| Append of 100 B | 159 (12) | 68 (20) | 54 (122) | | 99 | 34 (53) |
+| Append of 10 KiB, 100 writers | 15 (10) | 15 (10) | 13 (52) | | 5.3 | 14 (12) |
+| Append of 1 MiB, 8 writers | 0.20 (59) | 0.21 (65) | 0.22 (58) | | 0.065 | 0.21 (50) |
+| Replay | 2,640 | 1,260 | 702 | 787 | 762 | 171 |
+| Replay of 100 B | 3,830 | 1,570 | 1,080 | 1,250 | 1,170 | 167 |
+| Replay of 10 KiB | 89 | 79 | 52 | 61 | 42 | 45 |
+| Replay of 1 MiB | 0.88 | 0.93 | 0.61 | 0.59 | 0.42 | 0.91 |
+| Merged replay of four sites | 2,230 | 1,080 | 623 | 728 | 711 | 142 |
+| Replay by stream prefix | 688 | 689 | 490 | 465 | 450 | 152 |
+| Replay by a type that matches 1% | 229 | 229 | 225 | 203 | 123 | 41 |
+| Read of the hottest stream | 1,370 | 1,190 | 581 | 706 | 626 | 168 |
+| Reads among 2 million cold streams of 100 B, in streams | 13 (7.3) | 28 (4.2) | 10 (19) | | | 25 (5.4) |
+| Deliveries of 750 events/s to 1,000 subscribers | 735 (53) | 733 (46) | | 733 (45) | | 75 (44), 100 subscribers |
 | `sensor/cold-streams`, thousand/s (p99, ms) | 21.6 (5.8) | 21.9 (6.4) | 17.6 (8.7) | | | 18.8 (7.1) |
 | `4-sites/type`, thousand/s | 143 | 148 | 159 | 132 | 97.4 | 33.7 |
 
@@ -364,3 +379,40 @@ The same commands as for 93cf145 and 9863065, with seeds 1 to 3, on a new machin
 | Its ratio | 0.95, 0.41, 0.33 | 1.19, 0.29, 0.28 | 0.86, 0.38, 1.14 | 0.70, 0.32, 0.33 |
 
 Most ratios are below 1 because the p99 before the heal was high, so these gates are no evidence for the pacer.
+
+The no-op rate was 25% below that of 93cf145, so the two commits then alternated on another machine, with seeds 1 to 3. The rate
+of both rose as the CPU wait fell, and the ranges overlap. performance.md keeps the runs above.
+
+| | 93cf145 | bf0869f |
+| --- | --- | --- |
+| CPU wait, s | 37, 25, 0.9 | 66, at most 3.6, at most 1.9 |
+| No-op runs/s | 2,494, 2,995, 4,462 | 2,286, 3,497, 3,847 |
+| Elections after a kill, ms | 50, 57, 38; 51, 40, 43; 45, 44, 40 | 56, 43, 47; 51, 35, 34; 44, 47, 30 |
+| Takeovers after them, ms | 16, 17, 15; 14, 16, 15; 11, 13, 14 | 15, 17, 15; 15, 13, 13; 13, 18, 16 |
+
+`make bench-interfaces` ran once on the first machine, with a CPU wait of 96 s in 157 s, and twice on the second, with under 4 s.
+Cells are the events per second of each run, with the p99 in ms in parentheses; k is thousand and M is million. Against the one run at
+9863065, the Go client's appends of 10 KiB and 1 MiB were slower in all three runs. The p99 of its subscribers was over twice as high in
+two, and that of small appends over plain gRPC was higher in all. These differences were not traced.
+
+| Operation | Go client | Plain gRPC | HTTP | Server-sent events | CLI | KurrentDB adapter |
+| --- | --- | --- | --- | --- | --- | --- |
+| `sensor/replay` | 1.89M, 2.43M, 2.74M | 784k, 1.39M, 1.4M | 640k, 970k, 944k | 858k, 1.28M, 1.42M | 529k, 847k, 786k | 127k, 180k, 157k |
+| `sensor/prefix` | 562k, 728k, 685k | 554k, 660k, 635k | 374k, 519k, 526k | 441k, 534k, 519k | 343k, 451k, 470k | 104k, 136k, 140k |
+| `sensor/type` | 170k, 225k, 217k | 170k, 212k, 220k | 177k, 219k, 202k | 175k, 205k, 217k | 103k, 132k, 128k | 29k, 37.6k, 38.8k |
+| `sensor/hot-stream` | 1.04M, 1.33M, 1.38M | 869k, 1.14M, 1.19M | 605k, 829k, 751k | 701k, 834k, 868k | 546k, 720k, 672k | 138k, 167k, 161k |
+| `sensor/cold-streams` | 15.3k (9.09), 22.5k (6.37), 10.9k (7.14) | 16.3k (9.54), 22k (6.66), 22.1k (6.46) | 8.62k (11), 14.4k (8.58), 10.6k (9.34) | | | 13.9k (9.73), 18.7k (8.77), 18.3k (7.84) |
+| `sensor/append` | 127k (14), 181k (13.8), 213k (8.1) | 47.9k (39.7), 61.9k (34.8), 58.5k (35.1) | 40k (78.3), 51.8k (55.3), 54k (54.3) | | 84.2k, 111k, 101k | 28.1k (70.7), 47.2k (43.5), 34.5k (55) |
+| `sensor/append-hot` | 130k (16.1), 246k (7.84), 223k (8.96) | 47.1k (40.7), 59.9k (36.6), 51.9k (40.2) | 41k (72.7), 54.7k (52.2), 55.2k (51.7) | | 99.1k, 110k, 123k | 32k (62.5), 34k (62.5), 36.8k (52) |
+| `sensor/subscribers` | 716k (165), 720k (54), 719k (127) | 710k (146), 722k (53.2), 722k (49.7) | | 661k (403), 707k (62), 703k (59.1) | | 74.5k (13.7), 74.8k (6.11), 74.7k (6.24) |
+| `4-sites/merged` | 1.51M, 2.34M, 2.32M | 967k, 1.2M, 1.34M | 625k, 902k, 824k | 769k, 1.18M, 951k | 606k, 859k, 820k | 123k, 183k, 179k |
+| `4-sites/type` | 116k, 163k, 163k | 130k, 174k, 174k | 130k, 195k, 205k | 99.8k, 162k, 132k | 69.2k, 107k, 101k | 18.2k, 39.1k, 32.5k |
+| `100B/replay` | 2.61M, 3.45M, 3.7M | 1.16M, 1.79M, 1.71M | 901k, 1.32M, 1.29M | 1.29M, 1.72M, 1.61M | 884k, 1.36M, 1.26M | 143k, 194k, 179k |
+| `100B/cold-streams` | 32.3k (4.35), 33.2k (4.19), 32.1k (4) | 35k (3.79), 37.7k (3.23), 37.8k (3.23) | 10.1k (10.2), 10.8k (7.74), 12.1k (7.62) | | | 28.2k (5.44), 29.2k (4.7), 30.2k (4.13) |
+| `100B/append` | 188k (8.77), 215k (7.74), 192k (8.51) | 51.9k (38.4), 65.1k (32.6), 57.6k (36.4) | 56.3k (52.7), 58.6k (47.6), 54.2k (52) | | 109k, 109k, 121k | 30.1k (67.6), 44.5k (43.3), 40.2k (60.7) |
+| `10KiB/replay` | 69.7k, 95k, 86.8k | 61.1k, 87.1k, 82.9k | 62.8k, 70.7k, 66k | 56.6k, 77.9k, 66.2k | 36.6k, 44.2k, 38.3k | 48.2k, 69k, 58k |
+| `10KiB/hot-stream` | 52.9k, 72.4k, 69.2k | 63k, 77.4k, 77.3k | 61.7k, 90k, 79.5k | 40.9k, 62.9k, 50.1k | 17k, 21.7k, 19.8k | 46.1k, 51.1k, 51k |
+| `10KiB/append` | 11.4k (17.3), 13.1k (15), 10.2k (21.2) | 13.3k (15), 15.1k (13.4), 13.3k (13.9) | 11.1k (20.6), 11.1k (21.6), 10.8k (20.4) | | 8.89k, 5.85k, 9.75k | 12.8k (14.6), 12.9k (14.8), 13.3k (14.8) |
+| `1MiB/replay` | 774, 926, 903 | 832, 755, 905 | 551, 632, 613 | 474, 524, 602 | 322, 421, 409 | 617, 869, 863 |
+| `1MiB/hot-stream` | 645, 673, 678 | 839, 877, 856 | 521, 632, 653 | 394, 477, 425 | 196, 193, 192 | 590, 741, 616 |
+| `1MiB/append` | 112 (104), 165 (85.5), 127 (84.5) | 106 (115), 198 (62.2), 175 (77.3) | 113 (92.2), 167 (87.5), 162 (72.7) | | 69.8, 94.9, 96.8 | 145 (81.4), 164 (89.6), 195 (64.3) |
