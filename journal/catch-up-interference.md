@@ -164,6 +164,12 @@ With two commits per step, the rate is 100 without stalls and fell only from 144
 The opposite error remains. If a stall just before the heal covers over 5% of the baseline's commits, the baseline is too high and no probe corrects it.
 In the model, the p99 then rises 3.6 times.
 
+On that host, the full-size run then took 288 and 280 s. The p99 at headquarters was 86 and 92 ms, against 31 ms in the one run before.
+Many other changes lie between them, so neither the gain nor that cost is attributed. In the first run, the median second had a p99 of 14 ms until second 230.
+The rate then rose to 3.2 million events/s for a few seconds, and most seconds had 65–116 ms until the end, also at 0.3 million/s. A probe
+that met a stall could explain the rise, but not the latency afterwards. The second run had isolated slow seconds, also after the catch-up, and the
+disk's mean write latency stayed at 0.2–0.6 ms. The cause was not found. Separate machines must decide whether this target is right.
+
 ## Not tried
 
 - Building each index run on one node and copying it. Every node still spends about as much CPU per event as before.
