@@ -416,3 +416,33 @@ two, and that of small appends over plain gRPC was higher in all. These differen
 | `1MiB/replay` | 774, 926, 903 | 832, 755, 905 | 551, 632, 613 | 474, 524, 602 | 322, 421, 409 | 617, 869, 863 |
 | `1MiB/hot-stream` | 645, 673, 678 | 839, 877, 856 | 521, 632, 653 | 394, 477, 425 | 196, 193, 192 | 590, 741, 616 |
 | `1MiB/append` | 112 (104), 165 (85.5), 127 (84.5) | 106 (115), 198 (62.2), 175 (77.3) | 113 (92.2), 167 (87.5), 162 (72.7) | | 69.8, 94.9, 96.8 | 145 (81.4), 164 (89.6), 195 (64.3) |
+
+## Restart, overload and large appends, bf0869f
+
+These ran one after another on a 32-vCPU AMD EPYC virtual machine. The full-size catch-ups are in
+[catch-up-interference.md](catch-up-interference.md#slow-commits-that-the-catch-up-does-not-cause).
+
+| Restart at 100 million events | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| Ready, s | 0.266 | 0.319 | 0.282 |
+| Rebuild, thousand events/s | 2,033 | 1,936 | 2,001 |
+| Live p99 before; during, ms | 1.73; 2.08 | 2.26; 2.77 | 1.63; 2.42 |
+| Ratio with the deletion | 1.79 | 1.60 | 2.05 |
+
+b5ffb00 ran on another machine, so the faster rebuild is not attributed to a change.
+
+| Overload | Capacity, thousand/s | Accepted at twice that |
+| --- | --- | --- |
+| One core, one client | 171, 172, 172 | 171, 170, 165 |
+| Four clients | 160, 126, 134 | 133, 142, 145 |
+| 16 KiB, Go client | 6.98, 6.59, 6.57 | 6.97, 6.99, 7.14 |
+| HTTP | 6.08, 6.31, 6.28 | 6.44, 3.85, 5.27 |
+| HTTP, one core | 3.85, 4.72, 4.39 | 3.01, 1.89, 2.64 |
+
+HTTP on four cores kept 95–103% in [overload.md](overload.md#large-events). The difference was not traced.
+
+Appends of 1 MiB were slower in the interface table than at 9863065, so 81a38e8 and bf0869f alternated with cells of 1.5 s.
+The Go client had 173, 158 and 167 per second against 186, 147 and 155, and HTTP 172, 142 and 170 against 179, 159 and 174.
+So the chunked reads of large gRPC messages are not the cause. Earlier commits were not compared.
+
+Simultaneously with each other, three backlogs of 7 MB used 95.0, 95.1 and 95.6% of 2 Mbit/s, and realms with a 10 ms and a 100 ms fsync had no election in 40 s.
