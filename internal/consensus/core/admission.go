@@ -9,6 +9,8 @@ import (
 const (
 	// maxQueueDelay is how long proposals may persistently wait for earlier ones.
 	maxQueueDelay = 40 * time.Millisecond
+	// maxLatencyTarget makes a node refuse at once what would otherwise wait for queueTimeout and fail then.
+	maxLatencyTarget = queueTimeout - time.Second
 	// admissionInterval is the shortest period over which latency and throughput are measured.
 	admissionInterval = 100 * time.Millisecond
 	// A queue is long from longQueueCount proposals, or from minLongQueueCount if they have longQueueBytes.
@@ -71,7 +73,9 @@ func (p *proposals) recordCommit(committed *batch, now time.Duration) {
 	}
 }
 
-func (a *admission) computeTarget() time.Duration { return maxQueueDelay + 2*a.baseLatency }
+func (a *admission) computeTarget() time.Duration {
+	return min(maxQueueDelay+2*a.baseLatency, maxLatencyTarget)
+}
 
 func (a *admission) finishInterval(now time.Duration) {
 	ended := a.interval

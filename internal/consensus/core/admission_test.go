@@ -85,3 +85,13 @@ func TestSlowDiskIsNotOverload(t *testing.T) {
 	r.offerLoad(40, 5*time.Second)
 	require.Zero(t, r.offerLoad(40, 5*time.Second).refusedCount, "after the disk became slow under load")
 }
+
+func TestOverloadOfAVerySlowDiskIsRefusedBeforeAppendsTimeOutInTheQueue(t *testing.T) {
+	r := startModelRealm(3 * time.Second)
+	r.offerLoad(0, 10*time.Second)
+	r.capacity = 1
+	r.offerLoad(2, time.Minute)
+	summary := r.offerLoad(2, time.Minute)
+	require.InEpsilon(t, 60_000, summary.committedCount, 0.01)
+	require.Less(t, summary.maxLatency, queueTimeout)
+}
