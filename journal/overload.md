@@ -107,3 +107,22 @@ The two changes of the last row were not measured apart. Its price is 400 MiB mo
 - Two runs of 20 s failed. In the one that was examined, the term was unchanged, but a Go client used up its retry timeout and
   returned `outcome_unknown`, which the benchmark does not accept.
 - Small appends share their admission with large ones: the 16,384 writers alone complete 1.2 million calls.
+
+## A very slow disk, and a test that sampled the wrong instants
+
+The overload test on a real process failed in CI: no HTTP append was refused within two minutes. Twelve concurrent copies under the race
+detector reproduced that once. In that run gRPC had 61,000 refusals, and the 19 HTTP appends took 5 to 10 s each, apart from the first: 8 were acknowledged and
+11 were `unavailable`. That shows two faults.
+
+**The test sent one HTTP append at a time.** Each left when its predecessor's batch had just committed or timed out, which is the one instant
+with free capacity: refused gRPC writers sleep for 100 ms. It now sends one every 100 ms without waiting, and fails on an unexpected status. The gRPC load,
+the disk delay and the timeout are unchanged. Ten passes without the race detector had not shown the fault.
+
+**The node admitted appends that could only time out.** Its latency target was twice the latency with a short queue, without a bound.
+From 2.5 s on, that exceeds the queue timeout of 5 s. The target is now at most 4 s. These are the 300 HTTP appends of seconds 20 to 50 in four concurrent runs of
+that test, with a sync delay of 1 s, the race detector and a loaded host:
+
+| | Acknowledged | `overloaded` | `unavailable` or `outcome_unknown`, after a timeout |
+| --- | --- | --- | --- |
+| No bound | 38, 33, 51, 40 | 248, 255, 192, 167 | 14, 12, 57, 93 |
+| At most 4 s | 49, 33, 43, 39 | 251, 267, 257, 261 | 0, 0, 0, 0 |

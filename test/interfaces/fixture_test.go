@@ -2,6 +2,7 @@
 package interfaces
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -43,16 +44,22 @@ type httpAnswer struct {
 	Error   api.Error
 }
 
-// send returns the response to a request with headers, which are pairs of name and value.
-func (n httpNode) send(t testing.TB, method, path string, body io.Reader, headers ...string) *http.Response {
-	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+string(n)+path, body)
-	require.NoError(t, err)
+// roundTrip returns the response to a request with headers, which are pairs of name and value.
+func (n httpNode) roundTrip(ctx context.Context, method, path string, body io.Reader, headers ...string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+string(n)+path, body)
+	if err != nil {
+		return nil, err
+	}
 	request.Header.Set("Content-Type", "application/json")
 	for ; len(headers) > 0; headers = headers[2:] {
 		request.Header.Set(headers[0], headers[1])
 	}
-	response, err := transport.RoundTrip(request)
+	return transport.RoundTrip(request)
+}
+
+func (n httpNode) send(t testing.TB, method, path string, body io.Reader, headers ...string) *http.Response {
+	t.Helper()
+	response, err := n.roundTrip(t.Context(), method, path, body, headers...)
 	require.NoError(t, err)
 	return response
 }

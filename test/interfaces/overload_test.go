@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -30,7 +31,7 @@ func TestOverloadedNodeRefusesAppendsAndStoresOnlyAcknowledgedOnes(t *testing.T)
 	head, payload := node.readHead(t), make([]byte, 64<<10)
 	require.NoError(t, local.Node("hq-1").SetDisk(t.Context(), fleet.DiskSettings{SyncDelayMilliseconds: 1000}))
 
-	var acknowledgedCount, grpcRefusalCount atomic.Int64
+	var acknowledgedCount, grpcRefusalCount, httpRefusalCount atomic.Int64
 	var isStopped atomic.Bool
 	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.Timeout)
 	defer cancel()
@@ -60,22 +61,38 @@ func TestOverloadedNodeRefusesAppendsAndStoresOnlyAcknowledgedOnes(t *testing.T)
 			return ctx.Err()
 		})
 	}
+	// HTTP appends do not wait for each other. Each would otherwise arrive just as its predecessor's batch has freed capacity.
+	var unknownBodies sync.Map
 	deadline := time.Now().Add(harness.Timeout)
-	var unknownBodies []string
-	for index, wasRefused := 0, false; (!wasRefused || grpcRefusalCount.Load() == 0) && ctx.Err() == nil; index++ {
-		require.True(t, time.Now().Before(deadline), "no refusal through both interfaces")
-		answer := node.call(t, http.MethodPost, "/v1/streams/hq/http", strings.NewReader(formatAppend(index, 1, "0")))
-		if wasRefused = wasRefused || answer.status == http.StatusTooManyRequests; answer.status == http.StatusOK {
-			acknowledgedCount.Add(1)
-		} else if answer.status == http.StatusGatewayTimeout {
-			unknownBodies = append(unknownBodies, formatAppend(index, 1, "0"))
-		}
+	for index := 0; min(httpRefusalCount.Load(), grpcRefusalCount.Load()) == 0 && ctx.Err() == nil; index++ {
+		require.True(t, time.Now().Before(deadline), "%d refusals through HTTP and %d through gRPC", httpRefusalCount.Load(), grpcRefusalCount.Load())
+		writers.Go(func() error {
+			body := formatAppend(index, 1, "0")
+			response, err := node.roundTrip(ctx, http.MethodPost, "/v1/streams/hq/http", strings.NewReader(body))
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			switch response.StatusCode {
+			case http.StatusOK:
+				acknowledgedCount.Add(1)
+			case http.StatusTooManyRequests:
+				httpRefusalCount.Add(1)
+			case http.StatusGatewayTimeout:
+				unknownBodies.Store(body, nil)
+			case http.StatusServiceUnavailable:
+			default:
+				return fmt.Errorf("HTTP append %d returned %s", index, response.Status)
+			}
+			return nil
+		})
+		time.Sleep(100 * time.Millisecond)
 	}
 	isStopped.Store(true)
 	require.NoError(t, local.Node("hq-1").SetDisk(t.Context(), fleet.DiskSettings{}))
 	require.NoError(t, writers.Wait())
-	for _, body := range unknownBodies {
-		node.post(t, "/v1/streams/hq/http", body)
+	for body := range unknownBodies.Range {
+		node.post(t, "/v1/streams/hq/http", body.(string))
 		acknowledgedCount.Add(1)
 	}
 	require.EqualValues(t, acknowledgedCount.Load(), node.readHead(t)-head)
