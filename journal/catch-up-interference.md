@@ -161,7 +161,7 @@ The first version compared that share with one that counts a step as at least 20
 the target: 4% of unrelated stalls raised the model's rate from 111 to 149 MiB/s (30 s, 40 seeds). With one denominator for both shares it is 113.
 With two commits per step, the rate is 100 without stalls and fell only from 144 to 128. With 20 or more, nothing changed.
 
-The opposite error remains. If a stall just before the heal covers over 5% of the baseline's commits, the baseline is too high and no probe corrects it.
+The opposite error is in the next section. If a stall just before the heal covers over 5% of the baseline's commits, the baseline is too high and no probe corrects it.
 In the model, the p99 then rises 3.6 times.
 
 On that host, the full-size run then took 288 and 280 s. The p99 at headquarters was 86 and 92 ms, against 31 ms in the one run before.
@@ -169,6 +169,23 @@ Many other changes lie between them, so neither the gain nor that cost is attrib
 The rate then rose to 3.2 million events/s for a few seconds, and most seconds had 65–116 ms until the end, also at 0.3 million/s. A probe
 that met a stall could explain the rise, but not the latency afterwards. The second run had isolated slow seconds, also after the catch-up, and the
 disk's mean write latency stayed at 0.2–0.6 ms. The cause was not found. Separate machines must decide whether this target is right.
+
+## A baseline that is too high
+
+Commits cannot be faster with the catch-up than without it. So each 200 commits of a catch-up give an upper bound of the baseline, at no cost.
+If that is below 80% of the baseline, it replaces it, and a probe follows within 10 s. The figures are means over 40 seeds of the model, with a
+median latency of 3 ms and one slow second before the heal.
+
+| Quantile that is compared | None, as before | p95 | p99 (chosen) |
+| --- | --- | --- | --- |
+| p99 ratio at a capacity of 100 MiB/s; no slow second | 1.71 | 1.71 | 1.71 |
+| That second is 2; 3; 20 times as slow | 2.72; 4.09; 21.2 | 2.10; 1.85; 1.85 | 2.62; 1.85; 1.85 |
+| The same at 500 MiB/s | 2.72; 4.09; 21.2 | 1.67; 1.67; 1.67 | 1.67; 1.67; 1.67 |
+| The same at 20 MiB/s | 3.07; 4.80; 21.2 | 3.07; 4.80; 8.9 | 3.07; 4.80; 8.9 |
+| MiB/s if 5%; 7% of all commits stall | 62; 62 | 39; 45 | 62; 62 |
+
+The p95 of 200 commits often misses frequent stalls by chance. The slow disk stays uncorrected, because the initial rate already overloads it.
+A probe at the start of every catch-up would cover it, but adds a second to each; it was not built.
 
 ## Not tried
 
