@@ -45,7 +45,7 @@ The first review left these six with a note in the manual.
 
 **Users.** `user` commands lack the CA's key, so they cannot revoke. `NotBefore` is 1970 for boards without a clock, so the issue
 time went into the certificate's URI. Only the clocks of the machines that run `cert` and `user` are compared, never a node's.
-Recording when a user was added would refuse a certificate that was issued just before.
+Recording when a user was added was rejected at first, because it refuses a certificate that was issued just before. The third review reversed that.
 
 **Restores.** A mirror recognizes a fenced source by its last incarnation. With a purely random second ID, a site that was fenced
 again before it had shipped anything would raise a fork alarm. The ID therefore starts with the fence's, and no peer format changes.
@@ -62,6 +62,23 @@ The node cannot distinguish the two, so gRPC now refuses a backward read without
 **Pipes.** An empty buffer is not enough, because `head` reads a block and discards the rest. Waiting after each page would allow
 four pages per second, so the acknowledgements trail the writes instead.
 
+## Changed on a third review
+
+| Default | What happened | Now |
+| --- | --- | --- |
+| A user deleted in an editor, and added again with `user add` | Its unrevoked certificates authenticated again | A new entry refuses the certificates issued before it |
+
+**Users.** After such a deletion the file is equal to one that never had the name, so `user add` must treat every new name as reused.
+
+| Option | Verdict |
+| --- | --- |
+| List every name ever added, outside the entries | It keeps a certificate issued before a first `user add` valid. But it misses existing files, a regenerated file, and an operator who deletes every line with the name. |
+| A random user ID in the entry and its certificates | It needs no clock, but `cert client` would need the realm's users file, which changes every documented call. |
+| The time of the addition in the entry | Chosen. The manual already ran `user add` first. The other order now gets an error that names the next command. |
+
+`removed` stays, because it covers an entry that is written in an editor after `user remove`. Its time cannot stand in for the
+addition's: the name may have had another user since.
+
 ## Not changed, although a wrong result is possible
 
 | Case | Observed | Why it stays |
@@ -71,7 +88,7 @@ four pages per second, so the acknowledgements trail the writes instead.
 | A bare cursor after another `init` | *Run:* refused until the new log had reached it | A position is a valid cursor in a new realm, and empty disks cannot tell a first `init` from a second |
 | Importing a file without IDs again after an edit | All its lines are stored again | It cannot be told from another file that shares some lines |
 | A pipe's reader that buffers events, and exits more than 250 ms later without using them | They count as printed | A pipe has no acknowledgement. The Go consumer has one |
-| A user deleted in an editor, and added again | Its unrevoked certificates authenticate again | The file is then equal to one from which it was never deleted |
+| A user that is both deleted and written again in an editor | Its unrevoked certificates authenticate again | No command has run, and a node may never see the file in between. The result is equal to a file in which only the grants were edited |
 | Every site mirrors all of headquarters | That includes other sites' appends to `hq/inbox/` | A mirror is one chain of hashes. Such appends are denied by default |
 | Outputs above 16 MiB | They have one copy, outside backups | They can be rebuilt, and a missing one fails its consumer |
 | A node or `dev` without TLS; the control API | Every local user is an admin, or can stop processes | They use loopback only and refuse other origins. `dev --tls` protects the data |

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/crypto/bcrypt"
 
@@ -77,7 +76,6 @@ func (a *Authority) selectResolver(ctx context.Context, current *snapshot, crede
 	return func(loaded *snapshot) (*Principal, error) {
 		certificate := credentials.TLS.PeerCertificates[0]
 		subject, err := loaded.verifyCertificate(certificate)
-		removalTime, wasRemoved := loaded.users.RemovalTimes[subject.Name]
 		switch {
 		case err != nil:
 			return nil, err
@@ -85,8 +83,9 @@ func (a *Authority) selectResolver(ctx context.Context, current *snapshot, crede
 			return nil, fmt.Errorf("the certificate of %q is for realm %q, not %q", subject.Name, subject.Realm, a.config.Local.Realm)
 		case subject.Kind == certs.KindNode:
 			return &Principal{Name: subject.Name, Grants: []Grant{{Role: RoleAdmin}}}, nil
-		case wasRemoved && !certs.ParseIssueTime(certificate).After(removalTime):
-			return nil, fmt.Errorf("the certificate was issued before user %q was removed at %s; `realmlog cert client` issues a new one", subject.Name, removalTime.Format(time.RFC3339))
+		}
+		if err := loaded.users.checkIssueTime(subject.Name, certs.ParseIssueTime(certificate)); err != nil {
+			return nil, err
 		}
 		notFound := fmt.Errorf("the users file has no user %q", subject.Name)
 		return loaded.findPrincipal(notFound, func(user User) bool { return user.Name == subject.Name })

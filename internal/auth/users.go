@@ -25,6 +25,9 @@ type User struct {
 	Grants         []Grant `yaml:"grants" json:"grants"`
 	TokenSHA256    string  `yaml:"token_sha256,omitempty" json:"-"`
 	PasswordBcrypt string  `yaml:"password_bcrypt,omitempty" json:"-"`
+	// AdditionTime invalidates the certificates issued until then, which may belong to an earlier
+	// user of this name whose removal was not recorded. If it is zero, it invalidates none.
+	AdditionTime time.Time `yaml:"added,omitempty" json:"-"`
 }
 
 // UsersFile is the content of a users file.
@@ -107,6 +110,18 @@ func (f *UsersFile) RecordRemoval(name string, removalTime time.Time) {
 		f.RemovalTimes = map[string]time.Time{}
 	}
 	f.RemovalTimes[name] = removalTime.UTC()
+}
+
+// checkIssueTime refuses a certificate for name that may belong to an earlier user of that name.
+func (f UsersFile) checkIssueTime(name string, issueTime time.Time) error {
+	const format = "the certificate was issued before user %q was %s at %s; `realmlog cert client` issues a new one"
+	if removalTime := f.RemovalTimes[name]; !issueTime.After(removalTime) {
+		return fmt.Errorf(format, name, "removed", removalTime.Format(time.RFC3339))
+	}
+	if user := f.FindUser(name); user != nil && !issueTime.After(user.AdditionTime) {
+		return fmt.Errorf(format, name, "added", user.AdditionTime.Format(time.RFC3339))
+	}
+	return nil
 }
 
 func (f UsersFile) findMatch(matches func(User) bool) *User {

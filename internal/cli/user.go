@@ -53,7 +53,7 @@ func newUserCommand() *cobra.Command {
 func (u *userFlags) newAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "add NAME",
-		Short:   "Add a user, who can then log in with a certificate of that name, a token or a password",
+		Short:   "Add a user, who logs in with a token, a password or a certificate issued afterwards",
 		Example: "  realmlog user add sensors --grant append:site-01/sensor/ --write-token sensors.token",
 		Args:    requireArgument("NAME"),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -107,10 +107,13 @@ func (u *userFlags) addUser(command *cobra.Command, file *auth.UsersFile, name s
 	if err := certs.ValidateName(name); err != nil {
 		return err
 	}
+	user := auth.User{Name: name, Grants: make([]auth.Grant, len(u.grants)), AdditionTime: time.Now().UTC()}
+	if existing := file.FindUser(name); existing != nil {
+		user.AdditionTime = existing.AdditionTime
+	}
 	if file.RemoveUser(name) && !u.replacesUser {
 		return fmt.Errorf("%s already has user %q; pass --replace to replace its grants, token and password", u.path, name)
 	}
-	user := auth.User{Name: name, Grants: make([]auth.Grant, len(u.grants))}
 	for index, text := range u.grants {
 		if err := user.Grants[index].UnmarshalText([]byte(text)); err != nil {
 			return err

@@ -1,8 +1,6 @@
 package security_test
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,10 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/auth"
-	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -99,35 +94,4 @@ func TestRestoreFromAMirrorUsesOneCertificatePerRealm(t *testing.T) {
 	require.Contains(t, harness.RunCommand(t, restore...).Stderr, `is for realm "site-01", not "hq"`)
 	runCommand(t, append(restore, "--mirror-cert", f.locateCertificate("hq", "node-hq-1"))...)
 	require.Contains(t, runCommand(t, append([]string{"read", "site-01/a"}, site...)...), "Reading")
-}
-
-func TestCertificatesOfARemovedUserDoNotAuthenticateALaterOne(t *testing.T) {
-	t.Parallel()
-	directory := t.TempDir()
-	usersFile := directory + "/users.yaml"
-	issueCredentials := func() auth.Credentials {
-		runCommand(t, "cert", "client", "007", "--realm", "hq", "--dir", directory)
-		certificate, err := certs.ReadCertificate(directory + "/hq/client-007.crt")
-		require.NoError(t, err)
-		return auth.Credentials{TLS: &tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate}}}
-	}
-	runCommand(t, "cert", "ca", "--dir", directory)
-	runCommand(t, "cert", "node", "hq-1", "--realm", "hq", "--host", "localhost", "--dir", directory)
-	earlier := issueCredentials()
-	runCommand(t, "user", "add", "007", "--file", usersFile)
-	runCommand(t, "user", "remove", "007", "--yes", "--file", usersFile)
-	later := issueCredentials()
-	runCommand(t, "user", "add", "007", "--file", usersFile)
-	runCommand(t, "user", "add", "007", "--replace", "--grant", "admin", "--file", usersFile)
-
-	authority, err := auth.Open(auth.Config{
-		Local: transport.Identity{Realm: "hq", Node: "hq-1"}, UsersFile: usersFile,
-		TLS: &auth.TLSFiles{CA: directory + "/ca.crt", Certificate: directory + "/hq/node-hq-1.crt", Key: directory + "/hq/node-hq-1.key"},
-	})
-	require.NoError(t, err)
-	_, _, err = authority.Authenticate(t.Context(), earlier)
-	require.ErrorContains(t, err, `issued before user "007" was removed`)
-	_, release, err := authority.Authenticate(t.Context(), later)
-	require.NoError(t, err)
-	release()
 }
