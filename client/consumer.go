@@ -38,12 +38,20 @@ type savedCursor struct {
 	Since time.Time `json:"since,omitzero"`
 }
 
+func (s savedCursor) hasSameSelection(other savedCursor) bool {
+	return s.Realm == other.Realm && s.StreamPrefix == other.StreamPrefix && slices.Equal(s.Types, other.Types)
+}
+
 // Consumer is a replay that resumes where it stopped. Its cursor is saved in the
 // stream REALM/consumer/NAME of the connected realm, at most once a second and
 // at Close, so after a crash the last events are delivered again.
 //
 // Cursor events, of any consumer, are not delivered. Otherwise each save would
 // cause another one.
+//
+// A save is conditional on the stream's version, which stops one of two processes
+// with the same name. It also means that of all saves of killed predecessors, at most
+// one commits after OpenConsumer. So only the first save may overwrite another, and only one.
 type Consumer struct {
 	store   api.Store
 	stream  string
@@ -57,8 +65,9 @@ type Consumer struct {
 	saverStopped chan struct{}
 
 	// These belong to the goroutine that saves.
-	saved   savedCursor
-	version api.Version
+	saved savedCursor
+	// version is the one that the next save expects, and loadedVersion the one that OpenConsumer read.
+	version, loadedVersion api.Version
 	// pending is the save whose outcome is not known yet.
 	pending *pendingSave
 }
@@ -83,7 +92,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 		return nil, err
 	}
 	c := &Consumer{
-		store: store, stream: status.Realm + "/" + api.ConsumerStreamPrefix + name, request: request, version: api.NoStream,
+		store: store, stream: status.Realm + "/" + api.ConsumerStreamPrefix + name, request: request,
 		saved: savedCursor{
 			processedEvent: processedEvent{Cursor: request.After}, Realm: request.Realm, Since: request.Filter.Since,
 			StreamPrefix: request.Filter.StreamPrefix, Types: slices.Sorted(slices.Values(request.Filter.Types)),
@@ -100,23 +109,35 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 	return c, nil
 }
 
-func (c *Consumer) loadCursor(ctx context.Context) error {
+// readLastSave returns the version api.NoStream if there is none.
+func (c *Consumer) readLastSave(ctx context.Context) (stored savedCursor, version api.Version, err error) {
 	page, err := c.store.ReadStream(ctx, api.ReadStreamRequest{Stream: c.stream, Backward: true, Limit: 1})
 	if api.CodeOf(err) == api.CodeNotFound {
-		return nil
+		return stored, api.NoStream, nil
 	}
+	if err != nil {
+		return stored, 0, err
+	}
+	if last := page.Events[0]; last.Type != cursorEventType || json.Unmarshal(last.Data, &stored) != nil {
+		return stored, 0, api.Errorf(api.CodeFailedPrecondition, "version %d of stream %q is not a valid %s event", last.Version, c.stream, cursorEventType)
+	}
+	return stored, page.LastVersion, nil
+}
+
+func (c *Consumer) loadCursor(ctx context.Context) error {
+	stored, version, err := c.readLastSave(ctx)
 	if err != nil {
 		return err
 	}
-	var stored savedCursor
-	if last := page.Events[0]; last.Type != cursorEventType || json.Unmarshal(last.Data, &stored) != nil {
-		return api.Errorf(api.CodeFailedPrecondition, "version %d of stream %q is not a valid %s event", last.Version, c.stream, cursorEventType)
+	c.version, c.loadedVersion = version, version
+	if version == api.NoStream {
+		return nil
 	}
-	if stored.Realm != c.saved.Realm || stored.StreamPrefix != c.saved.StreamPrefix || !slices.Equal(stored.Types, c.saved.Types) {
+	if !stored.hasSameSelection(c.saved) {
 		return api.Errorf(api.CodeFailedPrecondition, "the cursor in %q is for realm %q, stream prefix %q and types %q; select the same events or use another consumer name",
 			c.stream, stored.Realm, stored.StreamPrefix, stored.Types)
 	}
-	c.saved, c.version = stored, page.LastVersion
+	c.saved = stored
 	return c.verifyHistory(ctx)
 }
 
@@ -213,20 +234,45 @@ func (c *Consumer) saveCursor(ctx context.Context) error {
 		c.pending = &pendingSave{eventID: uuid.NewString(), value: c.saved}
 		c.pending.value.processedEvent = *c.acknowledged.Load()
 	}
-	data, err := json.Marshal(c.pending.value)
+	err := c.appendSave(ctx, *c.pending)
+	for api.CodeOf(err) == api.CodeWrongExpectedVersion {
+		if err = c.skipLateSave(ctx); err == nil {
+			err = c.appendSave(ctx, *c.pending)
+		}
+	}
+	if err == nil {
+		c.saved, c.pending = c.pending.value, nil
+	}
+	return err
+}
+
+func (c *Consumer) appendSave(ctx context.Context, save pendingSave) error {
+	data, err := json.Marshal(save.value)
 	if err != nil {
 		return err
 	}
 	results, err := c.store.Append(ctx, api.StreamAppend{
 		Stream: c.stream, ExpectedVersion: c.version,
-		Events: []api.NewEvent{{ID: c.pending.eventID, Type: cursorEventType, Data: data}},
+		Events: []api.NewEvent{{ID: save.eventID, Type: cursorEventType, Data: data}},
 	})
-	if api.CodeOf(err) == api.CodeWrongExpectedVersion {
-		return api.Errorf(api.CodeFailedPrecondition, "another process has saved a cursor in %q; a consumer name serves one process at a time", c.stream)
+	if err == nil {
+		c.version = results[0].LastVersion
 	}
-	if err != nil {
-		return err
+	return err
+}
+
+// skipLateSave advances the expected version past a save that may be a killed predecessor's,
+// provided that this consumer delivers every event that follows its cursor.
+func (c *Consumer) skipLateSave(ctx context.Context) error {
+	if c.version == c.loadedVersion {
+		late, version, err := c.readLastSave(ctx)
+		if err != nil {
+			return err
+		}
+		if version == c.version+1 && late.hasSameSelection(c.saved) && late.Since.Equal(c.saved.Since) && late.Cursor >= c.saved.Cursor {
+			c.version = version
+			return nil
+		}
 	}
-	c.saved, c.version, c.pending = c.pending.value, results[0].LastVersion, nil
-	return nil
+	return api.Errorf(api.CodeFailedPrecondition, "another process has saved a cursor in %q; a consumer name serves one process at a time", c.stream)
 }

@@ -95,7 +95,7 @@ same for KurrentDB filters, checkpoints and stream subscriptions. Two of the che
 | Finding | Action |
 | --- | --- |
 | Seed 3831628400: after an outage and the loss of a disk, headquarters refused a valid taint with `unknown_realm`. Builds took the mirrors from the node's status, without a read barrier. A list of all realms could silently omit sites for the same reason. | Both now confirm the node first. The status also lists a committed origin before the shipper's next step. This was the third wrong refusal that rested on a node's own view. |
-| A consumer that was killed and restarted at once stopped with "another process has saved a cursor", twice in one run. The likely cause is a save of its predecessor that committed late. | Stated as a limit. It misses no event, and a late save cannot be told from a live second process. |
+| A consumer that was killed and restarted at once stopped with "another process has saved a cursor", twice in one run. The likely cause is a save of its predecessor that committed late. | Stated as a limit at first, and [fixed later](#a-late-save-of-a-killed-consumer). |
 | The checker expected an upper-case UUID back from the KurrentDB protocol. | Fixed in the checker. |
 | My first `build_state` reported shrinking mirrors. A third realm can learn a want's outcome from the requester's mirror or the owner's. | Such answers are not recorded. |
 
@@ -122,6 +122,19 @@ The first two precede the fix.
 | 3734670228, all classes but `full`, with the throwaway clients | 15 | 120 s | 277 | 142,526 |
 
 Not checked on histories of the fault suite: what only the throwaway clients covered, and builds as a restricted user.
+
+## A late save of a killed consumer
+
+One late save cannot be told from a live process's save, but two can. A killed process's saves expect a version no higher than the one
+that its successor loads, so at most one commits afterwards. A test that delays one save reproduced the error.
+
+| Option | Verdict |
+| --- | --- |
+| Claim the name with a conditional append at each start | It detects every overlap. But each idle run from cron adds a permanent event that all mirrors store, and a full disk prevents the start. A mistaken second command always stops the established process, and two supervised ones can fence each other before either saves. |
+| Wait before loading the cursor | No delay bounds a commit during an election. |
+| Let the first save overwrite exactly one other | Chosen. It adds no write and changes no stored data. The other save must have the same selection, and a cursor that is not before this consumer's start. |
+
+The cost: two overlapping runs that each save only once now both succeed. Before, both received the events too, but one ended with an error.
 
 ## Third audit
 

@@ -127,7 +127,12 @@ func TestSecondConsumerWithTheSameNameIsStopped(t *testing.T) {
 	require.NoError(t, err)
 	second, err := client.OpenConsumer(t.Context(), store, "shared", api.ReadEventsRequest{Wait: true})
 	require.NoError(t, err)
-	first.Acknowledge(api.Event{Cursor: 1})
+	// A single save could be the late one of a killed process.
+	for index := range 2 {
+		first.Acknowledge(api.Event{Cursor: api.Cursor(index + 1)})
+		_, err = store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/consumer/shared", From: new(api.Version(index)), Wait: true})
+		require.NoError(t, err)
+	}
 	require.NoError(t, first.Close())
 	for page, pageError := range second.ReadPages(t.Context()) {
 		for _, event := range page.Events {

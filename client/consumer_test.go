@@ -1,0 +1,139 @@
+package client_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+)
+
+// consumerFixture runs the consumers of one name in virtual time.
+type consumerFixture struct {
+	t     *testing.T
+	store *buildtest.Store
+}
+
+func runConsumerTest(t *testing.T, test func(t *testing.T, f consumerFixture)) {
+	synctest.Test(t, func(t *testing.T) { test(t, consumerFixture{t, buildtest.NewStore(t, "hq", time.Now)}) })
+}
+
+func selectReadings() api.ReadEventsRequest {
+	return api.ReadEventsRequest{Filter: api.Filter{Types: []string{"Reading"}}}
+}
+
+func (f consumerFixture) appendReadings(ids ...string) {
+	for _, id := range ids {
+		_, err := f.store.Append(f.t.Context(), api.StreamAppend{
+			Stream: "hq/sensor", ExpectedVersion: api.AnyVersion, Events: []api.NewEvent{{ID: id, Type: "Reading", Data: []byte("{}")}},
+		})
+		require.NoError(f.t, err)
+	}
+}
+
+// testConsumer is a consumer that has received all its events.
+type testConsumer struct {
+	*client.Consumer
+	events   []api.Event
+	eventIDs []string
+}
+
+func (f consumerFixture) openConsumer(request api.ReadEventsRequest) *testConsumer {
+	opened, err := client.OpenConsumer(f.t.Context(), f.store, "warehouse", request)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = opened.Close() })
+	consumer := &testConsumer{Consumer: opened}
+	for page, err := range opened.ReadPages(f.t.Context()) {
+		require.NoError(f.t, err)
+		for _, event := range page.Events {
+			consumer.events, consumer.eventIDs = append(consumer.events, event), append(consumer.eventIDs, event.ID)
+		}
+	}
+	return consumer
+}
+
+// acknowledgeNext returns once the consumer has tried to save the cursor of its next event.
+func (c *testConsumer) acknowledgeNext() {
+	c.Acknowledge(c.events[0])
+	c.events = c.events[1:]
+	time.Sleep(time.Minute)
+}
+
+// killDuringSave ends consumer while its next save is in flight, and returns a function that commits that save.
+func (f consumerFixture) killDuringSave(consumer *testConsumer) (commitLateSave func()) {
+	f.store.Intercept(func(_ []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+		commitLateSave = func() {
+			_, err := commit()
+			require.NoError(f.t, err)
+		}
+		return nil, api.Errorf(api.CodeOutcomeUnknown, "injected timeout")
+	})
+	defer f.store.Intercept(nil)
+	consumer.acknowledgeNext()
+	require.Error(f.t, consumer.Close())
+	return commitLateSave
+}
+
+func TestRestartedConsumerContinuesAfterALateSaveOfItsPredecessor(t *testing.T) {
+	ids := []string{"a", "b", "c", "d"}
+	for savedCount := range 2 {
+		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+			f.appendReadings(ids...)
+			predecessor := f.openConsumer(selectReadings())
+			for range savedCount {
+				predecessor.acknowledgeNext()
+			}
+			commitLateSave := f.killDuringSave(predecessor)
+			successor := f.openConsumer(selectReadings())
+			commitLateSave()
+			require.Equal(t, ids[savedCount:], successor.eventIDs)
+			successor.acknowledgeNext()
+			successor.acknowledgeNext()
+			require.NoError(t, successor.Close())
+			require.Equal(t, ids[savedCount+2:], f.openConsumer(selectReadings()).eventIDs)
+		})
+	}
+}
+
+func TestExactlyOneOfTwoLiveConsumersStops(t *testing.T) {
+	// A key is the order in which consumers A and B save.
+	for saveOrder, expectedStopped := range map[string]rune{"AAB": 'B', "AABBA": 'B', "ABA": 'A', "ABAB": 'A', "ABBAAB": 'A'} {
+		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+			f.appendReadings("a", "b", "c")
+			consumers := map[rune]*testConsumer{'A': f.openConsumer(selectReadings()), 'B': f.openConsumer(selectReadings())}
+			for _, name := range saveOrder {
+				consumers[name].acknowledgeNext()
+			}
+			for name, consumer := range consumers {
+				if name == expectedStopped {
+					require.ErrorContains(t, consumer.Close(), "another process", saveOrder)
+				} else {
+					require.NoError(t, consumer.Close(), saveOrder)
+				}
+			}
+		})
+	}
+}
+
+func TestConsumerDoesNotOverwriteASaveWhoseEventsItWouldSkip(t *testing.T) {
+	for name, changeRequest := range map[string]func(*api.ReadEventsRequest){
+		"stream prefix": func(request *api.ReadEventsRequest) { request.Filter.StreamPrefix = "hq/sensor" },
+		"since":         func(request *api.ReadEventsRequest) { request.Filter.Since = time.Now() },
+		"after":         func(request *api.ReadEventsRequest) { request.After = 3 },
+	} {
+		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+			f.appendReadings("a", "b", "c")
+			request := selectReadings()
+			changeRequest(&request)
+			narrower := f.openConsumer(request)
+			f.openConsumer(selectReadings()).acknowledgeNext()
+			narrower.acknowledgeNext()
+			require.ErrorContains(t, narrower.Close(), "another process", name)
+			require.Equal(t, []string{"b", "c"}, f.openConsumer(selectReadings()).eventIDs, name)
+		})
+	}
+}
