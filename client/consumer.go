@@ -29,6 +29,7 @@ type processedEvent struct {
 }
 
 // savedCursor is the data of a cursor event. A cursor has a meaning only with its selection.
+// With Cursor 0, the event records only Since.
 type savedCursor struct {
 	processedEvent
 	Realm        string   `json:"realm,omitempty"`
@@ -130,8 +131,8 @@ func (c *Consumer) loadCursor(ctx context.Context) error {
 		return err
 	}
 	c.version, c.loadedVersion = version, version
-	if version == api.NoStream {
-		return nil
+	if stored.Cursor == 0 {
+		return c.establishSince(ctx, stored)
 	}
 	if !stored.hasSameSelection(c.saved) {
 		return api.Errorf(api.CodeFailedPrecondition, "the cursor in %q is for realm %q, stream prefix %q and types %q; select the same events or use another consumer name",
@@ -139,6 +140,25 @@ func (c *Consumer) loadCursor(ctx context.Context) error {
 	}
 	c.saved = stored
 	return c.verifyHistory(ctx)
+}
+
+// establishSince loads or saves the Since of a consumer without a cursor, because a run can end before
+// it has acknowledged an event. Until there is a cursor, another selection replaces the stored one.
+func (c *Consumer) establishSince(ctx context.Context, stored savedCursor) error {
+	if c.version != api.NoStream && stored.hasSameSelection(c.saved) {
+		c.saved.Since = stored.Since
+		return nil
+	}
+	if c.saved.Since.IsZero() {
+		return nil
+	}
+	save := pendingSave{eventID: uuid.NewString(), value: c.saved}
+	save.value.Cursor = 0
+	err := c.appendSave(ctx, save)
+	if api.CodeOf(err) == api.CodeWrongExpectedVersion {
+		return c.loadCursor(ctx)
+	}
+	return err
 }
 
 // verifyHistory finds the generation in which the saved cursor is valid. A saved generation
@@ -269,7 +289,7 @@ func (c *Consumer) skipLateSave(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if version == c.version+1 && late.hasSameSelection(c.saved) && late.Since.Equal(c.saved.Since) && late.Cursor >= c.saved.Cursor {
+		if version == c.version+1 && late.hasSameSelection(c.saved) && late.Cursor >= c.saved.Cursor {
 			c.version = version
 			return nil
 		}

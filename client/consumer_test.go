@@ -122,7 +122,6 @@ func TestExactlyOneOfTwoLiveConsumersStops(t *testing.T) {
 func TestConsumerDoesNotOverwriteASaveWhoseEventsItWouldSkip(t *testing.T) {
 	for name, changeRequest := range map[string]func(*api.ReadEventsRequest){
 		"stream prefix": func(request *api.ReadEventsRequest) { request.Filter.StreamPrefix = "hq/sensor" },
-		"since":         func(request *api.ReadEventsRequest) { request.Filter.Since = time.Now() },
 		"after":         func(request *api.ReadEventsRequest) { request.After = 3 },
 	} {
 		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
@@ -136,4 +135,43 @@ func TestConsumerDoesNotOverwriteASaveWhoseEventsItWouldSkip(t *testing.T) {
 			require.Equal(t, []string{"b", "c"}, f.openConsumer(selectReadings()).eventIDs, name)
 		})
 	}
+}
+
+func TestConsumerKeepsTheSinceOfAFirstRunThatSavedNoCursor(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		openFromNow := func(eventType string) *testConsumer {
+			time.Sleep(time.Second)
+			return f.openConsumer(api.ReadEventsRequest{Filter: api.Filter{Types: []string{eventType}, Since: time.Now()}})
+		}
+		require.NoError(t, openFromNow("Misspelled").Close())
+		f.appendReadings("a")
+		require.NoError(t, openFromNow("Reading").Close())
+		f.appendReadings("b", "c")
+		require.Equal(t, []string{"b", "c"}, openFromNow("Reading").eventIDs)
+		require.Equal(t, []string{"b", "c"}, f.openConsumer(selectReadings()).eventIDs)
+		saves, err := f.store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/consumer/warehouse"})
+		require.NoError(t, err)
+		require.Len(t, saves.Events, 2, "only the first run with each selection writes")
+
+		commitLateSave := f.killDuringSave(openFromNow("Reading"))
+		successor := openFromNow("Reading")
+		commitLateSave()
+		successor.acknowledgeNext()
+		require.NoError(t, successor.Close())
+		require.Equal(t, []string{"c"}, openFromNow("Reading").eventIDs)
+	})
+}
+
+func TestNewConsumerAdoptsASinceThatCommitsBeforeItsOwn(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		earlier, later := selectReadings(), selectReadings()
+		earlier.Filter.Since, later.Filter.Since = time.Now(), time.Now().Add(time.Hour)
+		f.appendReadings("a")
+		f.store.Intercept(func(_ []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+			f.store.Intercept(nil)
+			f.openConsumer(earlier)
+			return commit()
+		})
+		require.Equal(t, []string{"a"}, f.openConsumer(later).eventIDs)
+	})
 }

@@ -67,6 +67,9 @@ four pages per second, so the acknowledgements trail the writes instead.
 | Default | What happened | Now |
 | --- | --- | --- |
 | A user deleted in an editor, and added again with `user add` | Its unrevoked certificates authenticated again | A new entry refuses the certificates issued before it |
+| `replay --consumer NAME --since 1h`, whose first run is empty or killed before its first save | The next run computed a later `Since`, and skipped the events in between | `Since` is saved at the start |
+
+**`Since`.** The extra event has no cursor, and is written once per name and selection. It does not fix the selection, because a misspelled type would then use up the name.
 
 **Users.** After such a deletion the file is equal to one that never had the name, so `user add` must treat every new name as reused.
 
