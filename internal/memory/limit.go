@@ -1,3 +1,4 @@
+// Package memory sets the garbage collection policy and the cache budgets of a node.
 package memory
 
 import (

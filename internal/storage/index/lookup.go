@@ -1,6 +1,6 @@
 package index
 
-import "github.com/kolvana/realmlog/internal/memory"
+import "github.com/kolvana/realmlog/internal/prefetch"
 
 // MaxLookupCount bounds one call of LookUp, so that its prefetched memory fits in the CPU cache.
 const MaxLookupCount = prefetchCount
@@ -52,10 +52,10 @@ func prefetchID(spans []span, hash uint64) {
 		switch candidate := candidate.(type) {
 		case *run:
 			if candidate.idFilter.isResident() {
-				memory.Prefetch(candidate.idFilter.selectBlock(hash))
+				prefetch.Line(candidate.idFilter.selectBlock(hash))
 			}
 		case *memtable:
-			memory.Prefetch(candidate.ids.findFirstSlot(hash))
+			prefetch.Line(candidate.ids.findFirstSlot(hash))
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/memory"
+	"github.com/kolvana/realmlog/internal/prefetch"
 )
 
 // skipInterval bounds the links that are followed to reach any event of a stream.
@@ -95,9 +95,9 @@ func (m *memtable) addWithHeads(entries []Entry, heads *headCache, firstReferenc
 	}
 	for index := range entries {
 		if references[index] = heads.putHashed(entries[index].Stream, hashes[index], entries[index].Head); references[index] >= firstReference {
-			memory.Prefetch(&m.states[references[index]-firstReference])
+			prefetch.Line(&m.states[references[index]-firstReference])
 		} else {
-			memory.Prefetch(m.streams.table.findFirstSlot(hashes[index]))
+			prefetch.Line(m.streams.table.findFirstSlot(hashes[index]))
 		}
 	}
 	m.addIDs(entries)
@@ -116,7 +116,7 @@ func (m *memtable) addWithHeads(entries []Entry, heads *headCache, firstReferenc
 // addIDs precedes the addEvent of each entry.
 func (m *memtable) addIDs(entries []Entry) {
 	for entryIndex := range entries {
-		memory.Prefetch(m.ids.findFirstSlot(entries[entryIndex].IDHash))
+		prefetch.Line(m.ids.findFirstSlot(entries[entryIndex].IDHash))
 	}
 	for entryIndex := range entries {
 		m.ids.insert(entries[entryIndex].IDHash&^idOffsetMask | uint64(m.countEvents()+entryIndex+1))

@@ -1,6 +1,6 @@
 package index
 
-import "github.com/kolvana/realmlog/internal/memory"
+import "github.com/kolvana/realmlog/internal/prefetch"
 
 // The tables and filters of a large index do not fit in the CPU caches. A cache
 // miss costs about 200 ns alone, and a fraction of that when it overlaps others.
@@ -11,14 +11,14 @@ const prefetchCount = 64
 
 func (f *filter) prefetchBlocks(hashes []uint64) {
 	for _, hash := range hashes {
-		memory.Prefetch(f.selectBlock(hash))
+		prefetch.Line(f.selectBlock(hash))
 	}
 }
 
 // prefetch covers the slots of the bucket for hash.
 func (c *headCache) prefetch(hash uint64) {
 	if c.usedBytes > 0 {
-		memory.Prefetch(c.selectBucket(hash))
+		prefetch.Line(c.selectBucket(hash))
 	}
 }
 
@@ -28,8 +28,8 @@ func (c *headCache) prefetchRecord(hash uint64) {
 		return
 	}
 	if record, _ := c.selectBucket(hash).findCandidate(hash, 0); record != nil {
-		memory.Prefetch(&record[0])
-		memory.Prefetch(&record[len(record)-1])
+		prefetch.Line(&record[0])
+		prefetch.Line(&record[len(record)-1])
 	}
 }
 
@@ -51,12 +51,12 @@ func (m *memtable) prefetchStreams(ids []nameID) {
 	var nameEnds [prefetchCount]uint32
 	for idIndex, id := range ids {
 		nameEnds[idIndex] = m.streams.nameEnds[id]
-		memory.Prefetch(&m.states[id])
+		prefetch.Line(&m.states[id])
 	}
 	for _, end := range nameEnds[:len(ids)] {
 		if end > 0 {
-			memory.Prefetch(&m.streams.names[end-1])
-			memory.Prefetch(&m.streams.names[end-min(end, 24)])
+			prefetch.Line(&m.streams.names[end-1])
+			prefetch.Line(&m.streams.names[end-min(end, 24)])
 		}
 	}
 }

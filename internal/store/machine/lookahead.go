@@ -5,7 +5,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/memory"
+	"github.com/kolvana/realmlog/internal/prefetch"
 	"github.com/kolvana/realmlog/internal/storage"
 )
 
@@ -37,7 +37,7 @@ func (l *lookahead) load(commands [][]byte, log *storage.Log, limit api.Position
 	l.lookups = slices.Delete(l.lookups, 0, len(l.lookups))
 	for ; count < min(len(commands), lookaheadCount) && len(l.lookups) < lookaheadCount; count++ {
 		if count+prefetchDistance < len(commands) {
-			memory.PrefetchBytes(commands[count+prefetchDistance], prefetchedCommandBytes)
+			prefetch.Bytes(commands[count+prefetchDistance], prefetchedCommandBytes)
 		}
 		l.usedCount = max(l.usedCount, count+1)
 		if command := commands[count]; len(command) == 0 || command[0] != commandAppend {
