@@ -12,7 +12,6 @@ import (
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
-	"github.com/kolvana/realmlog/internal/shipping/replica"
 )
 
 const (
@@ -123,15 +122,12 @@ func (c *coordinator) updatePacing(now time.Time, view *plan.View, status *conse
 }
 
 func (c *coordinator) buildView(ctx context.Context, now time.Time, status *consensus.Status) *plan.View {
-	origins, peers := replica.ListOrigins(c.store), c.peers.listReports()
+	origins, peers := c.mirrors.addCommittedOrigins(), c.peers.listReports()
 	local := &plan.Report{
 		Node: c.config.Node, BootEpoch: status.BootEpoch, AppliedIndex: uint64(status.AppliedIndex),
 		Pacing: c.pacer.Report(),
 	}
 	local.Removing, local.Excluded = c.membership.listNames()
-	for _, origin := range origins {
-		c.mirrors.addOrigin(origin.Realm)
-	}
 	// Before it is confirmed, the node may know only watermarks of a history that was overwritten.
 	if status.Confirmed {
 		c.mirrors.startWriters(ctx)

@@ -53,6 +53,15 @@ func (s *mirrorSet) addOrigin(origin string) {
 	slices.SortFunc(s.sorted, func(a, b *mirror) int { return strings.Compare(a.Origin, b.Origin) })
 }
 
+// addCommittedOrigins calls addOrigin for each origin in the store's state, and returns them.
+func (s *mirrorSet) addCommittedOrigins() []plan.Origin {
+	origins := replica.ListOrigins(s.shipper.store)
+	for _, origin := range origins {
+		s.addOrigin(origin.Realm)
+	}
+	return origins
+}
+
 func (s *mirrorSet) findMirror(origin string) *mirror {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -95,9 +95,7 @@ func (s *Shipper) sampleStatus(now time.Time) {
 // Mirrors returns the status of every mirror, sorted by realm.
 func (s *Shipper) Mirrors() []api.MirrorStatus {
 	// The coordinator adds a committed origin only in its next step, which a read barrier does not wait for.
-	for _, origin := range s.store.Origins() {
-		s.mirrors.addOrigin(origin.Realm)
-	}
+	s.mirrors.addCommittedOrigins()
 	mirrors := s.mirrors.list()
 	statuses := make([]api.MirrorStatus, len(mirrors))
 	for index, mirror := range mirrors {
