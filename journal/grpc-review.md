@@ -63,4 +63,5 @@ others keep ending, and are closed once none has ended for 250 ms. An error resp
   4,514 goroutines there. It was not measured on a quiet machine.
 - All loads for 20 s gave `outcome_unknown` in every run, before (50 to 2,079 calls) and after (114 to 8,848), so that benchmark
   still fails. Most sampled calls had an attempt with an unknown outcome, and were then refused for overload until their retry timeout. That answer is correct.
-- `subscribeToStream` and `subscribeToEvents` have the same shape. A generic function needed seven parameters to save about as many lines.
+- `subscribeToStream` and `subscribeToEvents` had the same shape. A generic function needed seven parameters to save about as many lines.
+  They later became one `serveSubscription` over an interface of three steps, which states the sequence once but is not shorter.

@@ -39,7 +39,7 @@ func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) 
 	}
 	selection.From = new(api.Version(parameters.takeNumber("from", int64(selection.ResolveFrom()))))
 	if acceptsEventStream(request) {
-		return h.subscribeToStream(writer, request, parameters, selection)
+		return h.serveSubscription(writer, request, parameters, &streamSubscription{selection}, selection.Backward)
 	}
 	selection.Wait = parameters.takeBool("wait")
 	page, err := callRead(request.Context(), parameters, h.backend.ReadStream, selection)
@@ -73,7 +73,7 @@ func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) 
 	}
 	selection.Generation, selection.After = parameters.takeAfter(selection.FoundingID)
 	if acceptsEventStream(request) {
-		return h.subscribeToEvents(writer, request, parameters, selection)
+		return h.serveSubscription(writer, request, parameters, &replaySubscription{selection}, selection.Backward)
 	}
 	selection.Wait = parameters.takeBool("wait")
 	page, err := callRead(request.Context(), parameters, h.backend.ReadEvents, selection)

@@ -49,41 +49,39 @@ func parseLastEventID(request *http.Request, parameters *query, isBackward bool)
 	return id
 }
 
-// resumeStream moves selection behind the event of id.
-func (id lastEventID) resumeStream(ctx context.Context, store api.Store, selection *api.ReadStreamRequest) error {
+func (s *streamSubscription) resumeAfter(ctx context.Context, store api.Store, id lastEventID) error {
 	if id.text != "" {
-		selection.Generation, selection.From = id.generation, new(api.Version(id.number+1))
+		s.Generation, s.From = id.generation, new(api.Version(id.number+1))
 	}
 	if !id.hasChecksum {
 		return nil
 	}
 	page, err := store.ReadStream(ctx, api.ReadStreamRequest{
-		Stream: selection.Stream, From: new(api.Version(id.number)), Limit: 1,
-		Stale: selection.Stale, Wait: selection.Stale, FoundingID: new(api.CurrentFounding),
+		Stream: s.Stream, From: new(api.Version(id.number)), Limit: 1,
+		Stale: s.Stale, Wait: s.Stale, FoundingID: new(api.CurrentFounding),
 	})
 	if err != nil && api.CodeOf(err) != api.CodeNotFound {
 		return err
 	}
-	selection.Generation, selection.FoundingID = new(page.Generation), new(page.FoundingID)
+	s.Generation, s.FoundingID = new(page.Generation), new(page.FoundingID)
 	return id.verifyEvent(page.Events, appendStreamEventID)
 }
 
-// resumeReplay is resumeStream for a replay.
-func (id lastEventID) resumeReplay(ctx context.Context, store api.Store, selection *api.ReadEventsRequest) error {
+func (s *replaySubscription) resumeAfter(ctx context.Context, store api.Store, id lastEventID) error {
 	if id.text != "" {
-		selection.Generation, selection.After = id.generation, api.Cursor(id.number)
+		s.Generation, s.After = id.generation, api.Cursor(id.number)
 	}
 	if !id.hasChecksum {
 		return nil
 	}
 	page, err := store.ReadEvents(ctx, api.ReadEventsRequest{
-		Realm: selection.Realm, After: max(selection.After, 1) - 1, Limit: 1,
-		Stale: selection.Stale, Wait: selection.Stale, FoundingID: new(api.CurrentFounding),
+		Realm: s.Realm, After: max(s.After, 1) - 1, Limit: 1,
+		Stale: s.Stale, Wait: s.Stale, FoundingID: new(api.CurrentFounding),
 	})
 	if err != nil {
 		return err
 	}
-	selection.Generation, selection.FoundingID = new(page.Generation), new(page.FoundingID)
+	s.Generation, s.FoundingID = new(page.Generation), new(page.FoundingID)
 	return id.verifyEvent(page.Events, appendReplayEventID)
 }
 

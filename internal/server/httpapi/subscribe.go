@@ -27,47 +27,64 @@ func selectProbeLimit(limit int) int {
 	return 1
 }
 
-// subscribeToStream reads once before it answers, so that a refusal has its HTTP status.
-func (h *handler) subscribeToStream(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadStreamRequest) error {
-	lastID := parseLastEventID(request, parameters, selection.Backward)
-	page, err := callRead(request.Context(), parameters, func(ctx context.Context, selection *api.ReadStreamRequest) (api.StreamPage, error) {
-		if err := lastID.resumeStream(ctx, h.backend, selection); err != nil {
-			return api.StreamPage{}, err
+// subscription has the steps that differ between a stream and a replay.
+type subscription interface {
+	// resumeAfter moves the start behind the event of id.
+	resumeAfter(ctx context.Context, store api.Store, id lastEventID) error
+	// probeStart reads at most one event, and reports whether the start is past a seal.
+	probeStart(ctx context.Context, store api.Store) (hasEnded bool, err error)
+	sendEvents(ctx context.Context, store api.Store, writer http.ResponseWriter)
+}
+
+// serveSubscription reads once before it answers, so that a refusal has its HTTP status.
+func (h *handler) serveSubscription(writer http.ResponseWriter, request *http.Request, parameters *query, selection subscription, isBackward bool) error {
+	hasEnded, err := callRead(request.Context(), parameters, func(ctx context.Context, id lastEventID) (bool, error) {
+		if err := selection.resumeAfter(ctx, h.backend, id); err != nil {
+			return false, err
 		}
-		probe := *selection
-		probe.MinPosition, probe.Limit = 0, selectProbeLimit(selection.Limit)
-		return h.backend.ReadStream(ctx, probe)
-	}, &selection)
-	if err != nil && api.CodeOf(err) != api.CodeNotFound {
+		return selection.probeStart(ctx, h.backend)
+	}, parseLastEventID(request, parameters, isBackward))
+	if err != nil {
 		return err
 	}
-	if page.Sealed && selection.ResolveFrom() > page.LastVersion {
+	if hasEnded {
 		// This status tells an EventSource not to reconnect.
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	selection.Wait = true
-	sendPages(request.Context(), writer, service.ReadStreamPages(request.Context(), h.backend, selection),
-		func(page api.StreamPage) []api.Event { return page.Events }, appendStreamEventID)
+	selection.sendEvents(request.Context(), h.backend, writer)
 	return nil
 }
 
-// subscribeToEvents is subscribeToStream for a replay.
-func (h *handler) subscribeToEvents(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadEventsRequest) error {
-	lastID := parseLastEventID(request, parameters, selection.Backward)
-	_, err := callRead(request.Context(), parameters, func(ctx context.Context, selection *api.ReadEventsRequest) (api.EventPage, error) {
-		if err := lastID.resumeReplay(ctx, h.backend, selection); err != nil {
-			return api.EventPage{}, err
-		}
-		probe := *selection
-		probe.MinPosition, probe.Limit = 0, selectProbeLimit(selection.Limit)
-		return h.backend.ReadEvents(ctx, probe)
-	}, &selection)
-	if err != nil {
-		return err
+type streamSubscription struct{ api.ReadStreamRequest }
+
+func (s *streamSubscription) probeStart(ctx context.Context, store api.Store) (bool, error) {
+	probe := s.ReadStreamRequest
+	probe.MinPosition, probe.Limit = 0, selectProbeLimit(s.Limit)
+	page, err := store.ReadStream(ctx, probe)
+	if api.CodeOf(err) == api.CodeNotFound {
+		return false, nil
 	}
-	selection.Wait = true
-	sendPages(request.Context(), writer, service.ReplayPages(request.Context(), h.backend, selection),
+	return page.Sealed && s.ResolveFrom() > page.LastVersion, err
+}
+
+func (s *streamSubscription) sendEvents(ctx context.Context, store api.Store, writer http.ResponseWriter) {
+	s.Wait = true
+	sendPages(ctx, writer, service.ReadStreamPages(ctx, store, s.ReadStreamRequest),
+		func(page api.StreamPage) []api.Event { return page.Events }, appendStreamEventID)
+}
+
+type replaySubscription struct{ api.ReadEventsRequest }
+
+func (s *replaySubscription) probeStart(ctx context.Context, store api.Store) (bool, error) {
+	probe := s.ReadEventsRequest
+	probe.MinPosition, probe.Limit = 0, selectProbeLimit(s.Limit)
+	_, err := store.ReadEvents(ctx, probe)
+	return false, err
+}
+
+func (s *replaySubscription) sendEvents(ctx context.Context, store api.Store, writer http.ResponseWriter) {
+	s.Wait = true
+	sendPages(ctx, writer, service.ReplayPages(ctx, store, s.ReadEventsRequest),
 		func(page api.EventPage) []api.Event { return page.Events }, appendReplayEventID)
-	return nil
 }
