@@ -33,9 +33,21 @@ is anchored at the end of the damaged range, whose hash is in the next block's h
 Each operation opens and closes its file. In a profile that was under a tenth of a headers-only read.
 It replaces a reference-counted descriptor cache, and a deleted segment is noticed instead of being written to forever.
 It relies on Linux 4.17 or later reporting an unseen writeback error to a newly opened descriptor. If the kernel evicts
-the inode first, the error is lost, and only the next read or scrub finds the damage. So a segment now stays open from
-an append until its fsync. Two writes still have that exposure: the blocks of a repair before the last one of its
-range, and the tail file between `Open` and the first `Sync`.
+the inode first, the error is lost, and only the next read or scrub finds the damage. So a file now stays open from
+a write until its fsync. That first covered appends only. A search of every write found these other cases, each with
+a test that failed before its fix. The tests track descriptors by inode; none provokes an eviction.
+
+| Fault | Fix | Not chosen |
+| --- | --- | --- |
+| `Open` rewrote the tail file and closed it | It stays open until the first successful `Sync` | An fsync in `Open` delays a boot by one sync per mirror. A rewrite in the first `Sync` would have to keep the bytes in memory. |
+| A repair closed the segment after each block, and synced it after the last | One segment stays open. It is synced at the end of its range, before a repair of another segment, or by `Sync`. | An fsync per block is about 1,000 for a deleted segment |
+| `Truncate` did not sync the blocks of an incomplete repair, so a power loss damaged them again | The same | |
+| After a repair replaced an unreadable segment, appends retained the descriptor of the old inode | Each append retains its own descriptor and closes the previous one | |
+| That replacement discarded the old inode with any writeback error | The old inode is synced first | |
+
+A log thus retains at most 34 files: 32 appended segments, one repaired segment and the tail file. Appends make no
+additional system call. `AppendBlock` took a median of 56.5 ns per event before and 56.3 after (20 runs each, tmpfs, loaded machine).
+The WAL, index runs and `WriteFileAtomic` sync before they close. A segment's index file is never synced, because it is checksummed and derived.
 
 ## Comparison with Linux and Pebble
 
@@ -47,7 +59,7 @@ Every file operation of the event log, the indexes and the store was read agains
 | New file | Syncs the directory if a change counter has moved | A dirty flag, before the tail file counts the segment |
 | Pointer to the current state | A new marker file and a directory sync, whose failure panics | One sector of the tail file, or a rename and a directory sync; a failure is permanent |
 | Early writeback | `sync_file_range`, never counted as durable | The same |
-| Closing a written file | Syncs it first | Keeps a descriptor until the fsync, except as above |
+| Closing a written file | Syncs it first | Keeps a descriptor until the fsync |
 | Shortening a file | Never | `ftruncate` and fdatasync |
 
 No file is mapped. Filters and the head cache use anonymous mappings, which are read only under the index's mutex and

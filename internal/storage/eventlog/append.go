@@ -2,10 +2,10 @@ package eventlog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // transaction builds the next state of a log. Nothing is visible, and nothing
@@ -190,18 +190,14 @@ func (l *Log) writeBlocks(t *transaction) error {
 		block.offset += next.activeBytes
 		next.activeIndex = append(next.activeIndex, block)
 	}
-	path := l.formatSegmentPath(next.activeStart())
-	err := l.useFile(path, func(file vfs.File) error {
-		_, err := file.WriteAt(t.encoded, next.activeBytes)
-		if err == nil {
-			err = l.retainSegment(Range{next.activeStart(), t.extents[len(t.extents)-1].Last})
-		}
-		if err != nil {
-			return cmp.Or(l.undoWrite(file, next.activeBytes), err)
-		}
-		return nil
-	})
+	file, err := l.openOrCreateFile(l.formatSegmentPath(next.activeStart()))
 	if err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(t.encoded, next.activeBytes); err != nil {
+		return errors.Join(cmp.Or(l.undoWrite(file, next.activeBytes), err), file.Close())
+	}
+	if err := l.retainSegment(Range{next.activeStart(), t.extents[len(t.extents)-1].Last}, file); err != nil {
 		return err
 	}
 	next.activeBytes += int64(len(t.encoded))

@@ -41,7 +41,7 @@ var (
 // repair. Above it, the block is a torn write, and the log ends before it.
 //
 // Append, AppendBlock and Truncate are for one writer at a time. All other
-// methods run concurrently with it. Only unsynced segments stay open between calls.
+// methods run concurrently with it. Only files with unsynced writes stay open between calls.
 type Log struct {
 	fs                  vfs.FS
 	directory           string
@@ -58,9 +58,13 @@ type Log struct {
 
 	// The mutexes are in lock order.
 
-	// syncMutex serializes fsyncs and guards synced.
+	// syncMutex serializes fsyncs and guards the next three fields.
 	syncMutex sync.Mutex
 	synced    syncState
+	// rewrittenTail is the tail file from Open until its first fsync.
+	rewrittenTail retainedFile
+	// repaired is the only segment that may have unsynced repaired blocks.
+	repaired unsyncedSegment
 	// encodeMutex serializes storePending.
 	encodeMutex sync.Mutex
 	// writeMutex guards the next three fields, segment writes and the replacement of state.
@@ -129,6 +133,8 @@ func (l *Log) Close() error {
 	defer l.writeMutex.Unlock()
 	_ = l.recordFailure(fs.ErrClosed)
 	l.unsynced.releaseUpTo(math.MaxInt64)
+	l.rewrittenTail.releaseFile()
+	l.repaired.releaseFile()
 	return nil
 }
 

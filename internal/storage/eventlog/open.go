@@ -78,35 +78,47 @@ func (l *Log) recoverState() error {
 	if err := l.shortenIfExists(l.formatTailPath(), int64(tailBytes)); err != nil {
 		return err
 	}
-	if err := l.rewriteFile(l.formatTailPath(), 0, int64(tailBytes)); err != nil {
+	if err := l.rewriteTailFile(int64(tailBytes)); err != nil {
 		return err
 	}
 	return l.removeExcess(recovered)
 }
 
-// rewriteFile writes the bytes of path from start to end again, so that the next
+// rewriteRange writes the bytes of file from start to end again, so that the next
 // fsync covers them. If the previous process ended at a failed fsync, Linux has
 // marked their pages clean although they never reached the disk.
-func (l *Log) rewriteFile(path string, start, end int64) error {
-	if start == end {
-		return nil
+func rewriteRange(file vfs.File, start, end int64) error {
+	data := make([]byte, end-start)
+	_, err := file.ReadAt(data, start)
+	if err == nil {
+		_, err = file.WriteAt(data, start)
 	}
-	return l.useExistingFile(path, func(file vfs.File) error {
-		data := make([]byte, end-start)
-		_, err := file.ReadAt(data, start)
-		if err == nil {
-			_, err = file.WriteAt(data, start)
-		}
-		return err
-	})
+	return err
 }
 
-// rewriteBlock is rewriteFile for an unsynced block. Its segment stays open until the next Sync.
-func (l *Log) rewriteBlock(segmentStart api.Position, block extent) error {
-	if err := l.retainSegment(Range{segmentStart, block.Last}); err != nil {
+// rewriteTailFile is rewriteRange for the tail file, which stays open until the next Sync.
+func (l *Log) rewriteTailFile(byteCount int64) error {
+	if byteCount == 0 {
+		return nil
+	}
+	file, err := l.fs.Open(l.formatTailPath())
+	if err != nil {
 		return err
 	}
-	return l.rewriteFile(l.formatSegmentPath(segmentStart), block.offset, block.endOffset())
+	l.rewrittenTail = retainedFile{file}
+	return rewriteRange(file, 0, byteCount)
+}
+
+// rewriteBlock is rewriteRange for an unsynced block. Its segment stays open until the next Sync.
+func (l *Log) rewriteBlock(segmentStart api.Position, block extent) error {
+	file, err := l.fs.Open(l.formatSegmentPath(segmentStart))
+	if err != nil {
+		return err
+	}
+	if err := l.retainSegment(Range{segmentStart, block.Last}, file); err != nil {
+		return err
+	}
+	return rewriteRange(file, block.offset, block.endOffset())
 }
 
 func listSegmentStarts(names []string) []api.Position {

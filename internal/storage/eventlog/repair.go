@@ -7,7 +7,6 @@ import (
 
 	"github.com/kolvana/realmlog/internal/codec"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // RepairBlock replaces a damaged block by a replica's copy, which may be
@@ -16,7 +15,8 @@ import (
 // The copy must link to every intact neighbor, and to at least one. Only the
 // last block of a longer range proves that the replica has the same history, so
 // the caller must first compare MarkAt of the range's last position with the
-// replica's. The repair of a range is durable once its last block is repaired.
+// replica's. The repair of a range is durable once its last block is repaired,
+// and an incomplete one after Sync.
 func (l *Log) RepairBlock(raw []byte) error {
 	header, err := parseSingleHeader(raw)
 	if err != nil {
@@ -38,18 +38,52 @@ func (l *Log) RepairBlock(raw []byte) error {
 	if err := l.checkNeighbors(header); err != nil {
 		return err
 	}
+	if l.state.Load().findSegment(positions.First).First != l.repaired.First {
+		if err := l.syncRepairedSegment(); err != nil {
+			return err
+		}
+	}
 	segment, err := l.replaceBlock(slices.Clone(raw), positions)
 	if err != nil {
 		return err
 	}
 	if positions.Last >= min(damaged.Last, segment.Last) {
-		if err := errors.Join(l.syncSegment(segment), l.syncDirectory()); err != nil {
+		if err := l.syncRepairedSegment(); err != nil {
 			return err
 		}
 	}
 	l.damage.remove(positions)
 	l.changed.Broadcast()
 	return nil
+}
+
+// syncRepairedSegment makes all repaired blocks durable.
+func (l *Log) syncRepairedSegment() error {
+	if l.repaired.file == nil {
+		return nil
+	}
+	if err := errors.Join(l.syncSegment(l.repaired.Range), l.syncDirectory()); err != nil {
+		return err
+	}
+	l.repaired.releaseFile()
+	return nil
+}
+
+// writeRepairedBlock writes raw at offset of segment, which becomes l.repaired.
+func (l *Log) writeRepairedBlock(segment Range, raw []byte, offset int64) error {
+	if err := l.replaceIfUnreadable(segment, offset, len(raw)); err != nil {
+		return err
+	}
+	file, err := l.openOrCreateFile(l.formatSegmentPath(segment.First))
+	if err != nil {
+		return err
+	}
+	l.repaired.Range = segment
+	if err := l.recordFailure(l.repaired.replaceFile(file)); err != nil {
+		return err
+	}
+	_, err = file.WriteAt(raw, offset)
+	return err
 }
 
 func (l *Log) checkNeighbors(header Header) error {
@@ -94,14 +128,7 @@ func (l *Log) replaceBlock(raw []byte, positions Range) (segment Range, err erro
 	l.isDirectoryDirty.Store(true)
 	index, offset := index.allocateExtent(positions, int64(len(raw)))
 	toggleOffsetMask(raw, offset)
-	if err := l.replaceIfUnreadable(l.formatSegmentPath(segment.First), offset, len(raw)); err != nil {
-		return segment, err
-	}
-	err = l.useFile(l.formatSegmentPath(segment.First), func(file vfs.File) error {
-		_, err := file.WriteAt(raw, offset)
-		return err
-	})
-	if err != nil {
+	if err := l.writeRepairedBlock(segment, raw, offset); err != nil {
 		return segment, err
 	}
 	if segment.First == next.activeStart() {

@@ -211,13 +211,18 @@ func (l *Log) saveIndex(segment Range, index segmentIndex) {
 	}
 }
 
-// useFile calls use with the file at path, which it creates if it is missing.
-func (l *Log) useFile(path string, use func(vfs.File) error) error {
+func (l *Log) openOrCreateFile(path string) (vfs.File, error) {
 	file, err := l.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = l.fs.Create(path)
 		l.isDirectoryDirty.Store(true)
 	}
+	return file, err
+}
+
+// useFile calls use with the file at path, which it creates if it is missing.
+func (l *Log) useFile(path string, use func(vfs.File) error) error {
+	file, err := l.openOrCreateFile(path)
 	if err != nil {
 		return err
 	}

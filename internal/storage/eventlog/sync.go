@@ -66,8 +66,8 @@ func decodeTailFile(data []byte) (tail Block, validBytes int, err error) {
 func (l *Log) formatTailPath() string { return filepath.Join(l.directory, tailFileName) }
 
 // Sync makes all events appended before the call durable and returns the durable
-// end. It costs one fdatasync, one more if a block was sealed, and none if
-// nothing changed. It can be repeated after a full disk; a failed fsync is permanent.
+// end. It costs one fdatasync, one more if a block was sealed or a repair is incomplete, and none
+// if nothing changed. It can be repeated after a full disk; a failed fsync is permanent.
 func (l *Log) Sync() (api.Position, error) {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
@@ -79,6 +79,9 @@ func (l *Log) Sync() (api.Position, error) {
 
 func (l *Log) syncCurrentState() error {
 	if err := l.CheckWritable(); err != nil {
+		return err
+	}
+	if err := l.syncRepairedSegment(); err != nil {
 		return err
 	}
 	current, err := l.storeCurrentState()
@@ -155,6 +158,7 @@ func (l *Log) syncTail(file vfs.File, current *state) error {
 	if err := l.recordFailure(file.Sync()); err != nil {
 		return err
 	}
+	l.rewrittenTail.releaseFile()
 	l.synced = syncState{sealedEnd: current.sealedEnd(), end: current.end.Position, tailBytes: offset + int64(len(data))}
 	return nil
 }

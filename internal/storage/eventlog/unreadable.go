@@ -21,14 +21,19 @@ func salvageAndReplace(filesystem vfs.FS, path string) ([]byte, error) {
 	return data, err
 }
 
-// replaceIfUnreadable calls salvageAndReplace if a read of byteCount bytes at offset returns EIO.
-func (l *Log) replaceIfUnreadable(path string, offset int64, byteCount int) error {
+// replaceIfUnreadable calls salvageAndReplace if a read of byteCount bytes at offset of segment returns EIO.
+func (l *Log) replaceIfUnreadable(segment Range, offset int64, byteCount int) error {
+	path := l.formatSegmentPath(segment.First)
 	err := l.useExistingFile(path, func(file vfs.File) error {
 		_, err := file.ReadAt(make([]byte, byteCount), offset)
 		return err
 	})
 	if !errors.Is(err, syscall.EIO) {
 		return nil
+	}
+	// Only the old inode can report a failed writeback, whose data the copy might lack.
+	if err := l.syncSegment(segment); err != nil {
+		return err
 	}
 	_, err = salvageAndReplace(l.fs, path)
 	return err

@@ -11,10 +11,26 @@ import (
 // maxUnsyncedSegments bounds the open files of a log that is written without a Sync.
 const maxUnsyncedSegments = 32
 
-// unsyncedSegments keeps each segment open from its write until its fsync.
+// retainedFile keeps a file open from a write until its fsync. The zero value has no file.
 //
 // Linux records a failed writeback in the inode, and may evict an inode that no
 // process has open. An fsync on a later descriptor would then report success.
+type retainedFile struct{ file vfs.File }
+
+// replaceFile takes ownership of file and closes the previous descriptor. Its path
+// may have a new inode by now. An error is that of a writeback, as on NFS.
+func (r *retainedFile) replaceFile(file vfs.File) (err error) {
+	if r.file != nil {
+		err = r.file.Close()
+	}
+	r.file = file
+	return err
+}
+
+// releaseFile closes a file that is synced, or whose log is closed.
+func (r *retainedFile) releaseFile() { _ = r.replaceFile(nil) }
+
+// unsyncedSegments retains each segment from an append until its fsync.
 type unsyncedSegments struct {
 	// mutex is also held from an fsync by the writer until its failure is recorded, so that Sync cannot miss it.
 	mutex sync.Mutex
@@ -24,30 +40,25 @@ type unsyncedSegments struct {
 
 type unsyncedSegment struct {
 	Range
-	file vfs.File
+	retainedFile
 }
 
-// retainSegment must be called before the descriptor that wrote segment is closed.
-func (l *Log) retainSegment(segment Range) error {
+// retainSegment takes ownership of file, a descriptor of segment. A failure is permanent.
+func (l *Log) retainSegment(segment Range, file vfs.File) error {
 	u := &l.unsynced
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if last := len(u.segments) - 1; last >= 0 && u.segments[last].First == segment.First {
 		u.segments[last].Range = segment
+		return l.recordFailure(u.segments[last].replaceFile(file))
+	}
+	u.segments = append(u.segments, unsyncedSegment{segment, retainedFile{file}})
+	if len(u.segments) <= maxUnsyncedSegments {
 		return nil
 	}
-	if len(u.segments) == maxUnsyncedSegments {
-		oldest := u.segments[0].file
-		u.segments = u.segments[1:]
-		if err := l.recordFailure(errors.Join(oldest.Sync(), oldest.Close())); err != nil {
-			return err
-		}
-	}
-	file, err := l.fs.Open(l.formatSegmentPath(segment.First))
-	if err == nil {
-		u.segments = append(u.segments, unsyncedSegment{segment, file})
-	}
-	return err
+	oldest := u.segments[0].file
+	u.segments = u.segments[1:]
+	return l.recordFailure(errors.Join(oldest.Sync(), oldest.Close()))
 }
 
 // undoWrite durably removes what a failed write at offset has added to a segment.
@@ -63,6 +74,6 @@ func (u *unsyncedSegments) releaseUpTo(position api.Position) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	for ; len(u.segments) > 0 && u.segments[0].Last <= position; u.segments = u.segments[1:] {
-		_ = u.segments[0].file.Close() // Nothing was written through this descriptor.
+		u.segments[0].releaseFile()
 	}
 }
