@@ -58,4 +58,14 @@ These points match the kernel:
 - `sync_file_range` consumes a writeback error only if it waits. `serialWriteback` keeps that error for the next sync.
 - Every file is synced before its rename, and its directory afterwards.
 
-`EINTR` from `fdatasync` and `EDQUOT` end the node, which is safe. The WAL uses no linked requests, `O_DIRECT` or `fallocate`.
+**`EDQUOT` and `EINTR`** used to end the node, which was safe but needless.
+
+- `vfs.OS` makes `EDQUOT` match `ENOSPC`, so no caller has a second case, and a failed sync stays permanent for both.
+  `statfs` does not show a user or group quota, so the free space reserve does not act before one.
+- `fdatasync`, `sync_file_range`, `statx`, `statfs` and `flock` bypass package `os`, and are now repeated after `EINTR`,
+  as `os.File.Sync` repeats `fsync`. FUSE and CIFS can return it despite `SA_RESTART`.
+- Wrong guess: `EINTR` from io_uring ends the node. From a submission or a completion, it already selected the blocking write.
+
+The tests inject both errors into the system calls with a seccomp filter on one thread. No filesystem with a real quota was tried.
+
+The WAL uses no linked requests, `O_DIRECT` or `fallocate`.

@@ -92,7 +92,8 @@ func (w *AsyncWriter) finishWrite(result int) {
 	case result == len(write.data):
 		write.file.fs.waitSyncDelay()
 		write.done(nil)
-	case result >= 0, errno == syscall.ENOSPC, errno == syscall.ECANCELED, errno == syscall.EINTR, errno == syscall.EAGAIN, errno == syscall.EOPNOTSUPP:
+	case result >= 0, errno == syscall.ENOSPC, errno == syscall.EDQUOT,
+		errno == syscall.ECANCELED, errno == syscall.EINTR, errno == syscall.EAGAIN, errno == syscall.EOPNOTSUPP:
 		write.done(ErrIncompleteWrite)
 	default:
 		write.done(&fs.PathError{Op: "write and sync", Path: write.file.Name(), Err: errno})

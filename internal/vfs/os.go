@@ -40,7 +40,7 @@ func (o *OS) waitSyncDelay() {
 func (o *OS) openFile(path string, flags int, writeback *serialWriteback) (File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, convertQuotaError(err)
 	}
 	return &osFile{File: file, fs: o, writeback: writeback}, nil
 }
@@ -52,10 +52,12 @@ func (o *OS) Create(path string) (File, error) { return o.openFile(path, os.O_CR
 func (o *OS) Open(path string) (File, error) { return o.openFile(path, 0, nil) }
 
 // Remove implements FS. The space of a large file becomes free gradually afterwards.
-func (o *OS) Remove(path string) error { return o.reclaimer.removePath(path) }
+func (o *OS) Remove(path string) error { return convertQuotaError(o.reclaimer.removePath(path)) }
 
 // Rename implements FS.
-func (*OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+func (*OS) Rename(oldPath, newPath string) error {
+	return convertQuotaError(os.Rename(oldPath, newPath))
+}
 
 // MkdirAll implements FS. It syncs the parent of an existing directory too,
 // because the process that created it may have been killed before its own sync.
@@ -69,7 +71,7 @@ func (o *OS) MkdirAll(path string) error {
 	}
 	existed := errors.Is(err, fs.ErrExist)
 	if err != nil && !existed {
-		return err
+		return convertQuotaError(err)
 	}
 	err = o.SyncDir(parent)
 	if existed && (errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EINVAL)) {
@@ -96,16 +98,16 @@ func (o *OS) SyncDir(directory string) error {
 		return err
 	}
 	o.waitSyncDelay()
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(convertQuotaError(file.Sync()), file.Close())
 }
 
 // Lock implements FS.
 func (*OS) Lock(path string) (io.Closer, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, convertQuotaError(err)
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := retryInterrupted(func() error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s is locked by another process: %w", path, err), file.Close())
 	}
 	return file, nil
@@ -114,7 +116,7 @@ func (*OS) Lock(path string) (io.Closer, error) {
 // Stamp implements FS.
 func (*OS) Stamp(path string) (Stamp, error) {
 	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
+	if err := retryInterrupted(func() error { return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status) }); err != nil {
 		return Stamp{}, &fs.PathError{Op: "statx", Path: path, Err: err}
 	}
 	stamp := Stamp{Inode: status.Ino}
@@ -131,7 +133,7 @@ func (*OS) FreeBytes(directory string) (uint64, error) {
 }
 
 func statFilesystem(directory string) (status unix.Statfs_t, err error) {
-	if err := unix.Statfs(directory, &status); err != nil {
+	if err := retryInterrupted(func() error { return unix.Statfs(directory, &status) }); err != nil {
 		return unix.Statfs_t{}, &fs.PathError{Op: "statfs", Path: directory, Err: err}
 	}
 	return status, nil
@@ -153,7 +155,7 @@ func (f *osFile) WriteAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.WriteAt(data, offset)
 	start, end := offset/writebackBytes*writebackBytes, (offset+int64(count))/writebackBytes*writebackBytes
 	if err != nil || start == end {
-		return count, err
+		return count, convertQuotaError(err)
 	}
 	raw, err := f.SyscallConn()
 	if err != nil {
@@ -179,17 +181,22 @@ func (f *osFile) Sync() error {
 	}
 	// Control holds a reference, so a concurrent Close cannot recycle the descriptor.
 	var syncErr error
-	if err := raw.Control(func(descriptor uintptr) { syncErr = unix.Fdatasync(int(descriptor)) }); err != nil {
+	err = raw.Control(func(descriptor uintptr) {
+		syncErr = retryInterrupted(func() error { return unix.Fdatasync(int(descriptor)) })
+	})
+	if err != nil {
 		return err
 	}
 	if syncErr != nil {
-		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: syncErr}
+		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: convertQuotaError(syncErr)}
 	}
 	if f.writeback != nil {
 		return f.writeback.findFailure(f.Name())
 	}
 	return nil
 }
+
+func (f *osFile) Truncate(size int64) error { return convertQuotaError(f.File.Truncate(size)) }
 
 func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()

@@ -50,8 +50,8 @@ func (w *serialWriteback) runExclusively(path string, writeBack func() error) {
 	w.activePath, w.activeDone = path, done
 	w.mutex.Unlock()
 	// A sandbox may refuse the call. The next fsync then writes the data.
-	if err := writeBack(); err != nil && !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EPERM) {
-		w.failures.Store(path, &fs.PathError{Op: "writeback", Path: path, Err: err})
+	if err := retryInterrupted(writeBack); err != nil && !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, syscall.EPERM) {
+		w.failures.Store(path, &fs.PathError{Op: "writeback", Path: path, Err: convertQuotaError(err)})
 	}
 }
 

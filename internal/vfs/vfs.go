@@ -10,8 +10,8 @@ import (
 )
 
 // FS is a filesystem. A created, renamed or removed directory entry is durable
-// only after SyncDir of its directory. A missing path is fs.ErrNotExist and a
-// full disk is syscall.ENOSPC. All methods are safe for concurrent use.
+// only after SyncDir of its directory. A missing path is fs.ErrNotExist, and a full
+// disk or an exceeded quota is syscall.ENOSPC. All methods are safe for concurrent use.
 type FS interface {
 	// Create opens path for reading and writing, and creates or empties it.
 	Create(path string) (File, error)
