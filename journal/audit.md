@@ -106,7 +106,7 @@ Thirteen bugs were planted, in two copies, and run against the tests that docs/g
 | A backup skips its read barrier | A new test on an isolated follower. The old one used the leader. |
 | A stale read ignores `min_position`, on which workers rely | A new test on an isolated follower |
 | A success is not conditional on its inputs' versions; a unary conflict is not redacted | Other tests assert these, and are now named. |
-| A damaged node serves stale reads | None. The test's node is empty, which a second condition refuses. |
+| A damaged node serves stale reads | A new test on an old copy of a disk, which failed in 20 of 20 runs with the bug. The old test's node is empty, which a second condition refuses. |
 
 These runs found no violation. The host had a load average of 70 to 230, and the data was on tmpfs. All but the upgrade had TLS.
 The first two precede the fix.
