@@ -23,6 +23,7 @@ None gives two live runs or a second terminal event: the store's conditions excl
 **How long a failing taint suspends builds.** Without a bound, one sealed partition stream would stop a realm's builds
 forever, because a taint cannot be canceled. Waiting only after transient errors is too little: a step also conflicts
 whenever a run that it cancels ends first. So builds wait without limit while the store fails, and for 30 s otherwise.
+That bound gave wrong results, and was [removed](#a-taint-whose-step-keeps-failing).
 
 **Imported taints wait; imported backfills fail.** A dropped taint leaves wrong data in use. Pausing the import is safe for
 taints, because open ones end without a worker or a message. Backfills can wait for answers in the same outbox, so they
@@ -70,5 +71,33 @@ The first fixes showed no liveness fault. Two realms cannot wait for each other 
 only taints that the realm applies itself, and their steps read only local streams. A message waits only for invalidations
 with a lower position, so later ones cannot starve it. Neither reading's fixes add a read between a local want and the start of its process.
 
-Left as it is: a taint stalls builds for up to 30 s per step that keeps failing, and a follower of a canceled run's log can
-end before the worker has stored the remainder.
+Left as it is: a follower of a canceled run's log can end before the worker has stored the remainder.
+
+## A taint whose step keeps failing
+
+The bound of 30 s assumed that only a sealed stream makes a step fail that long. That was wrong. The deadline started at the
+first conflict and only a success cleared it, so ordinary operation could pass it. A later want was then satisfied by an
+instance that the taint had not reached. Each cause was tried in virtual time.
+
+| Cause | Ends by itself | With the bound | Now |
+| --- | --- | --- | --- |
+| Runs that the step cancels end faster than it commits: 200 runs 200 ms apart, commits of 300 ms | Yes, since no new run starts | Wrong result, without any injected error | The want gets the rebuild, after 41.8 s |
+| One conflict, then overload | Yes | Wrong result | Builds wait |
+| Internal errors of the store | With its repair | Wrong result | Builds wait |
+| A sealed partition stream | No | Never applied | The partition counts as failed, and the cascade continues through it |
+| A live run's partition or queue stream is sealed | No; for the queue, if the worker ends the run | Never applied | The step omits that run, which cannot publish, or its worker's notification |
+| The stream of the want `@rebuild:RUN` exists | No | Never applied | The ID is generated, as for an input's want |
+| A sealed invalidation stream | No | Wrong result | Builds wait until an admin abandons the taint |
+| An oversized step: the longest reason, and rebuilds with 10 MB of discovered inputs | Does not occur: a step ends at a quarter of the append limit | Applied | Applied |
+
+An outage, overload or full disk alone never started the deadline. The bound is deleted. Later taints no longer overtake a
+failing one either: they skip what it has tainted, so they could be acknowledged before its consumers were reached.
+
+Options that were considered and not built:
+
+- Resuming only unrelated builds needs a walk through each instance's lineage, of unbounded cost, for every want and input.
+  After the fixes above it would help only during a transient failure, or after damage to streams that only nodes write.
+- Refusing seals on build streams would not repair an existing log, and would put the orchestrator's names into the store.
+- Omitting the event for a sealed invalidation stream would leave other realms with wrong data.
+- Canceling each run in its own append would shorten the first row's wait. It needs commits slower than the interval
+  between run ends for the whole time, and now costs only time.

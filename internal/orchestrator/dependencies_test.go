@@ -155,14 +155,3 @@ func TestRunIsNotPublishedAfterATaintOfItsInputOrPartition(t *testing.T) {
 		})
 	}
 }
-
-func TestTaintThatCannotBeAppliedDoesNotSuspendBuildsForever(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		site.applyJobs(newJob("a/{n}"))
-		site.startWorker("w", 1)
-		site.appendRaw(model.PartitionStream(site.build("site/a/1").Partition), api.NewEvent{Type: "Other", Data: []byte(`{}`), Seal: true})
-		site.appendRaw(model.KindTaint.Stream("site", "t"), api.NewEvent{Type: model.TypeTaintCreated, Data: model.Encode(model.TaintCreated{Partition: "site/a/1"})})
-		site.build("site/a/2")
-		require.Equal(t, api.TaintPending, call(t, site.GetTaint, api.GetRequest{ID: "t"}).State)
-	})
-}

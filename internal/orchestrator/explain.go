@@ -14,10 +14,12 @@ import (
 const maxBlockerCount = 200
 
 // diagnosis is what the scheduler of a partition's realm would find. For
-// another realm it lacks what only that realm's State has: retry times and slot use.
+// another realm it lacks what only that realm's State has: retry times, slot use and open taints.
 type diagnosis struct {
 	model.Resolution
 	retryAt time.Time
+	// taintID names the taint that the realm is applying, if any.
+	taintID string
 }
 
 func (q *query) diagnosePartition(name string) (result diagnosis, err error) {
@@ -33,6 +35,9 @@ func (q *query) diagnosePartition(name string) (result diagnosis, err error) {
 		jobs = state.ActiveJobs()
 		if target := state.Targets[name]; target != nil {
 			discoveredInputs, result.retryAt = target.DiscoveredInputs, target.RetryAt
+		}
+		if taint := state.FindOldestTaint(); taint != nil {
+			result.taintID = taint.ID
 		}
 	}); err != nil {
 		return result, err
@@ -156,6 +161,8 @@ func (e *explanation) explainInput(parent, input string, depth int) error {
 
 func (e *explanation) classifyBlocker(name string, d diagnosis) (kind api.BlockerKind, message string, err error) {
 	switch isRemote := partition.Realm(name) != e.config.Realm; {
+	case d.taintID != "" && d.Head.State != api.PartitionBuilding:
+		return api.BlockerScheduler, fmt.Sprintf("the realm's builds wait until taint %q is applied; see `realmlog taint list`", d.taintID), nil
 	case d.Head.State == api.PartitionBuilt:
 		return api.BlockerScheduler, "it is built, and the scheduler has not recorded that yet", nil
 	case d.Head.State == api.PartitionBuilding:

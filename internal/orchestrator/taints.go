@@ -47,7 +47,7 @@ func (q *query) previewCascade(realm string, roots partition.Range) (names []str
 		if err != nil {
 			return nil, err
 		}
-		if head.State == api.PartitionBuilt {
+		if head.IsInstance(head.RunID) {
 			frontier = append(frontier, api.Instance{Partition: roots.At(index), RunID: head.RunID})
 		}
 	}

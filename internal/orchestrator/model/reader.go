@@ -41,6 +41,12 @@ func (r Reader) Exists(stream string) (bool, error) {
 	return found, err
 }
 
+// IsSealed reports whether the last event of stream seals it.
+func (r Reader) IsSealed(stream string) (bool, error) {
+	last, _, err := r.ReadEvent(stream, api.StreamEnd)
+	return last.Seal, err
+}
+
 // VisitEvents calls visit for the events of stream from the given version, until it returns false or an error.
 func (r Reader) VisitEvents(stream string, from api.Version, visit func(api.Event) (bool, error)) error {
 	for request := (api.ReadStreamRequest{Stream: stream, From: new(from), FoundingID: new(api.CurrentFounding)}); ; {
@@ -75,25 +81,27 @@ func (r Reader) VisitConsumers(realm, runID string, from api.Version, visit func
 // ReadLatest returns the data of the last well-formed event of eventType, or
 // the zero value, and the last version of stream.
 func ReadLatest[T any](reader Reader, stream, eventType string) (T, api.Version, error) {
-	data, _, lastVersion, err := findLatest[T](reader, stream, func(candidate string) bool { return candidate == eventType })
-	return data, lastVersion, err
+	data, _, last, err := findLatest[T](reader, stream, func(candidate string) bool { return candidate == eventType })
+	return data, last.Version, err
 }
 
-func findLatest[T any](reader Reader, stream string, acceptsType func(string) bool) (data T, event api.Event, lastVersion api.Version, err error) {
-	lastVersion = api.NoStream
+func findLatest[T any](reader Reader, stream string, acceptsType func(string) bool) (data T, event, last api.Event, err error) {
+	last.Version = api.NoStream
 	for version := api.StreamEnd; version >= 0; version = event.Version - 1 {
 		if event, _, err = reader.ReadEvent(stream, version); err != nil {
 			break
 		}
-		lastVersion = max(lastVersion, event.Version)
+		if version == api.StreamEnd {
+			last = event
+		}
 		if !acceptsType(event.Type) {
 			continue
 		}
 		if decoded, err := Decode[T](event); err == nil || errors.Is(err, codec.ErrNewerFormat) {
-			return decoded, event, lastVersion, err
+			return decoded, event, last, err
 		}
 	}
-	return data, api.Event{}, lastVersion, err
+	return data, api.Event{}, last, err
 }
 
 // ReadJobs returns the well-formed definitions that a catalog of realm lists, in name order.
@@ -141,16 +149,20 @@ type PartitionHead struct {
 	Version  api.Version
 	Position api.Position
 	Time     time.Time
+	// IsSealed is true if an application has sealed the stream. It cannot record a taint
+	// then, so State is api.PartitionFailed, whatever recordedState is.
+	IsSealed      bool
+	recordedState api.PartitionState
 }
 
-// IsInstance reports whether the run built the partition's current, valid instance.
+// IsInstance reports whether the run built the partition's current instance, and no taint of it is recorded.
 func (h PartitionHead) IsInstance(runID string) bool {
-	return h.State == api.PartitionBuilt && h.RunID == runID
+	return h.recordedState == api.PartitionBuilt && h.RunID == runID
 }
 
 // ReadPartition returns the head of a partition of any readable realm.
 func (r Reader) ReadPartition(name string) (PartitionHead, error) {
-	record, event, lastVersion, err := findLatest[PartitionRecord](r, PartitionStream(name), func(eventType string) bool {
+	record, event, last, err := findLatest[PartitionRecord](r, PartitionStream(name), func(eventType string) bool {
 		_, found := PartitionTypes.FindState(eventType)
 		return found
 	})
@@ -158,5 +170,9 @@ func (r Reader) ReadPartition(name string) (PartitionHead, error) {
 	if !found {
 		state = api.PartitionMissing
 	}
-	return PartitionHead{PartitionRecord: record, State: state, Version: lastVersion, Position: event.Position, Time: event.Time}, err
+	head := PartitionHead{PartitionRecord: record, State: state, Version: last.Version, Position: event.Position, Time: event.Time, IsSealed: last.Seal, recordedState: state}
+	if head.IsSealed {
+		head.State, head.Message = api.PartitionFailed, FormatMessage("stream %q is sealed, so the partition cannot be built or used", last.Stream)
+	}
+	return head, err
 }

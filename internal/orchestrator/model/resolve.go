@@ -35,6 +35,10 @@ func (jobs JobSet) Resolve(reader Reader, name string, discoveredInputs []string
 		resolution.Failure = DescribeMissingJob(name)
 		return resolution, nil
 	}
+	if resolution.Head.IsSealed {
+		resolution.Failure = resolution.Head.Message
+		return resolution, nil
+	}
 	inputs, err := resolution.Job.Spec.ExpandInputs(partition.Realm(name), resolution.Parameters)
 	if err == nil {
 		err = resolution.readInputs(reader, mergeNames(inputs, discoveredInputs))

@@ -160,6 +160,16 @@ type Taint struct {
 	NextConsumer api.Version
 }
 
+// FindOldestTaint returns the taint that the realm is applying, or nil.
+func (s *State) FindOldestTaint() (oldest *Taint) {
+	for _, taint := range s.Taints {
+		if oldest == nil || taint.Position < oldest.Position {
+			oldest = taint
+		}
+	}
+	return oldest
+}
+
 // Backfill is a backfill of local partitions that has not ended.
 type Backfill struct {
 	Header

@@ -121,8 +121,8 @@ type plan struct {
 	hasJobChange bool
 	// comparedCatalogs has, by origin, the last catalog event that needed no import.
 	comparedCatalogs map[string]model.StreamImported
-	// taintDeadlines has, for each taint whose current step has failed, the monotonic time at which maxTaintStall ends.
-	taintDeadlines map[model.Key]time.Duration
+	// loggedTaintConflict is the last repeated conflict of a taint that was logged.
+	loggedTaintConflict string
 }
 
 // retry counts the consecutive failures of a key until the monotonic time resetAt.
@@ -216,7 +216,6 @@ func (s *Scheduler) Complete(decision *Decision, results []api.AppendResult, err
 		s.awaitedPosition = max(s.awaitedPosition, result.Position)
 	}
 	delete(s.retries, decision.key)
-	delete(s.taintDeadlines, decision.key)
 	switch decision.key {
 	case epochKey:
 		s.epoch, s.hasEpoch = results[0].LastVersion, true
@@ -234,7 +233,6 @@ func (s *Scheduler) resetPlan(now time.Duration) {
 		timers:           keyedHeap[time.Time]{compare: time.Time.Compare},
 		leases:           leaseTracker{clockStart: now, needsScan: true},
 		comparedCatalogs: make(map[string]model.StreamImported),
-		taintDeadlines:   make(map[model.Key]time.Duration),
 	}
 	s.markAllDirty()
 }
@@ -311,14 +309,15 @@ func (s *Scheduler) recordFailure(key model.Key, err error) {
 	case model.IsConflict(err):
 		next.failureCount = s.retries[key].failureCount + 1
 		s.markDirty(key)
+		if key.Kind == model.KindTaint && next.failureCount == maxImmediateRetries && err.Error() != s.loggedTaintConflict {
+			s.loggedTaintConflict = err.Error()
+			slog.Warn("builds wait for a taint whose step keeps conflicting", "realm", s.state.Realm, "taint", key.Name, "error", err)
+		}
 	case !api.IsTransient(err) && api.CodeOf(err) != api.CodeOutcomeUnknown:
 		next.resetAt = s.environment.Monotonic + permanentRetryDelay
 		slog.Warn("scheduler step failed", "realm", s.state.Realm, "kind", key.Kind, "name", key.Name, "error", err)
 	}
 	s.retries[key] = next
-	if key.Kind == model.KindTaint && !model.IsRetryable(err) {
-		s.taintDeadlines[key] = cmp.Or(s.taintDeadlines[key], s.environment.Monotonic+maxTaintStall)
-	}
 }
 
 func (s *Scheduler) resetRetries() {
