@@ -118,6 +118,9 @@ detector reproduced that once. In that run gRPC had 61,000 refusals, and the 19 
 with free capacity: refused gRPC writers sleep for 100 ms. It now sends one every 100 ms without waiting, and fails on an unexpected status. The gRPC load,
 the disk delay and the timeout are unchanged. Ten passes without the race detector had not shown the fault.
 
+A review with planted bugs found that the test now usually ends before any append times out. Under the race detector, only the old one noticed a wrong
+code for either timeout. `TestStalledDiskCommitsOnlyProposalsWithAnUnknownOutcome` covers both, in virtual time.
+
 **The node admitted appends that could only time out.** Its latency target was twice the latency with a short queue, without a bound.
 From 2.5 s on, that exceeds the queue timeout of 5 s. The target is now at most 4 s. These are the 300 HTTP appends of seconds 20 to 50 in four concurrent runs of
 that test, with a sync delay of 1 s, the race detector and a loaded host:
