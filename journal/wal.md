@@ -67,5 +67,7 @@ These points match the kernel:
 - Wrong guess: `EINTR` from io_uring ends the node. From a submission or a completion, it already selected the blocking write.
 
 The tests inject both errors into the system calls with a seccomp filter on one thread. No filesystem with a real quota was tried.
+They failed once in 1,800 runs directly after the io_uring tests, because the kernel had withdrawn a notification. The likely cause is a ring's teardown, which
+interrupts the threads that used it despite their signal mask. The tests now answer the restarted call.
 
 The WAL uses no linked requests, `O_DIRECT` or `fallocate`.

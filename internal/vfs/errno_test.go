@@ -48,7 +48,8 @@ func interceptSystemCall(number uint32) (listener uintptr, err error) {
 	return listener, nil
 }
 
-// runWithInjectedErrno returns the result of operation, whose first system call with the given number fails with injected.
+// runWithInjectedErrno returns the result of operation, whose system calls with the given number
+// fail with injected. With EINTR, only the first one fails.
 func runWithInjectedErrno(t *testing.T, number uint32, injected syscall.Errno, operation func() error) error {
 	var listener uintptr
 	setupResult, result := make(chan error), make(chan error, 1)
@@ -63,14 +64,17 @@ func runWithInjectedErrno(t *testing.T, number uint32, injected syscall.Errno, o
 		t.Skipf("seccomp notifications are unavailable: %v", err)
 	}
 	defer unix.Close(int(listener))
-	callIoctl := func(request uintptr, argument unsafe.Pointer) {
+	// The signal mask does not stop the teardown of another test's io_uring from interrupting the thread. The kernel
+	// then restarts the call with a new notification. It discards a response to the old one, or returns ENOENT.
+	callIoctl := func(request uintptr, argument unsafe.Pointer) (hasNotification bool) {
 		errno := unix.EINTR
 		for errno == unix.EINTR {
 			_, _, errno = unix.Syscall(unix.SYS_IOCTL, listener, request, uintptr(argument))
 		}
-		require.Zero(t, errno)
+		require.Contains(t, []syscall.Errno{0, unix.ENOENT}, errno)
+		return errno == 0
 	}
-	response := seccompResponse{negatedErrno: -int32(injected)}
+	wasInjected := false
 	for len(result) == 0 {
 		polled := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
 		if _, _ = unix.Poll(polled, 1); polled[0].Revents&unix.POLLIN == 0 {
@@ -78,12 +82,16 @@ func runWithInjectedErrno(t *testing.T, number uint32, injected syscall.Errno, o
 		}
 		// The first field of struct seccomp_notif is its ID.
 		var notification [10]uint64
-		callIoctl(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&notification))
-		response.id = notification[0]
-		callIoctl(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response))
-		response = seccompResponse{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+		if !callIoctl(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&notification)) {
+			continue
+		}
+		response := seccompResponse{id: notification[0], negatedErrno: -int32(injected)}
+		if wasInjected && injected == unix.EINTR {
+			response.negatedErrno, response.flags = 0, unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE
+		}
+		wasInjected = callIoctl(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response)) || wasInjected
 	}
-	require.Zero(t, response.negatedErrno, "the operation did not make system call %d", number)
+	require.True(t, wasInjected, "the operation did not make system call %d", number)
 	return <-result
 }
 
