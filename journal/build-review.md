@@ -89,6 +89,10 @@ instance that the taint had not reached. Each cause was tried in virtual time.
 | The stream of the want `@rebuild:RUN` exists | No | Never applied | The ID is generated, as for an input's want |
 | A sealed invalidation stream | No | Wrong result | Builds wait until an admin abandons the taint |
 | An oversized step: the longest reason, and rebuilds with 10 MB of discovered inputs | Does not occur: a step ends at a quarter of the append limit | Applied | Applied |
+| A `PartitionBuilt` event with a run ID, job or discovered input that exceeds 1 MiB once escaped. A worker's credentials suffice; a later review found it | No | Never applied | The partition counts as failed, and the next want builds it |
+
+That review also found that a worker's credentials could suspend builds permanently, with `build_format` in an event's metadata.
+A build event with metadata now needs an admin.
 
 An outage, overload or full disk alone never started the deadline. The bound is deleted. Later taints no longer overtake a
 failing one either: they skip what it has tainted, so they could be acknowledged before its consumers were reached.

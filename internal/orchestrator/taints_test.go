@@ -180,3 +180,54 @@ func TestTaintStepsWithTheLongestNamesAndReasonFitInAnAppend(t *testing.T) {
 		require.Len(t, call(t, site.CreateTaint, request).Partitions, builtCount)
 	})
 }
+
+// A worker's credentials allow these records. A taint step that copied one would exceed api.MaxEventBytes.
+func TestOversizedPartitionRecordDoesNotBlockATaint(t *testing.T) {
+	// JSON encodes each "<" as six bytes.
+	text := strings.Repeat("<", api.MaxEventBytes/5)
+	for field, format := range map[string]string{
+		"run_id":            `{"run_id": %q}`,
+		"job":               `{"run_id": "site.1", "job": %q}`,
+		"discovered_inputs": `{"run_id": "site.1", "discovered_inputs": [%q]}`,
+	} {
+		t.Run(field, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+				site.applyJobs(newJob("a/{n}"))
+				site.startWorker("w", 1)
+				site.appendRaw(model.PartitionStream("site/a/1"), api.NewEvent{Type: model.TypePartitionBuilt, Data: fmt.Appendf(nil, format, text)})
+				site.appendTaint("t", "site/a/1")
+				advanceTime(time.Second)
+				require.Equal(t, api.TaintApplied, call(t, site.GetTaint, api.GetRequest{ID: "t"}).State)
+				site.build("site/a/1")
+				require.Len(t, site.readRuns(), 1)
+			})
+		})
+	}
+}
+
+func TestTaintStepWithAnUnknownOutcomeCreatesOneRebuildWant(t *testing.T) {
+	for _, commitDelay := range []time.Duration{0, time.Second} {
+		t.Run(commitDelay.String(), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+				site.applyJobs(newJob("a/{n}"))
+				site.startWorker("w", 1)
+				site.build("site/a/1")
+				site.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+					if !buildtest.HasEventType(appends, model.TypePartitionTainted) {
+						return commit()
+					}
+					if site.store.Intercept(nil); commitDelay == 0 {
+						_, _ = commit()
+					} else {
+						time.AfterFunc(commitDelay, func() { _, _ = commit() })
+					}
+					return nil, api.Errorf(api.CodeOutcomeUnknown, "injected")
+				})
+				site.appendTaint("t", "site/a/1")
+				advanceTime(time.Minute)
+				require.Len(t, call(t, site.ListWants, api.BuildListRequest{}).Wants, 2)
+				require.Len(t, site.readRuns(), 2)
+			})
+		})
+	}
+}

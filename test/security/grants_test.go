@@ -106,7 +106,9 @@ func TestOnlyAdminsDefineJobsAndScheduleRuns(t *testing.T) {
 		requireDenied(t, extractError(application.Append(ctx, newAppend("hq/build/"+kind+"/a", eventType))))
 		require.NoError(t, extractError(worker.Append(ctx, newAppend("hq/build/"+kind+"/a", eventType))))
 	}
-	requireDenied(t, f.appendEvent(worker, "hq/sensor"))
+	newerFormat := newAppend("hq/build/log/a", "LogChunk")
+	newerFormat.Events[0].Metadata = []byte(`{"build_format": 1000}`)
+	requireDenied(t, f.appendEvent(worker, "hq/sensor"), extractError(worker.Append(ctx, newerFormat)))
 	for _, store := range []*client.Client{application, worker} {
 		for kind, eventType := range map[string]string{
 			"job": "JobDefined", "run": "RunScheduled", "queue": "AssignmentCreated", "want": "WantCreated", "outbox": "MessageSent", "scheduler": "EpochStarted",

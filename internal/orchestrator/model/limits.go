@@ -1,8 +1,11 @@
 package model
 
 import (
+	"slices"
+
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 // These limits bound the memory of a State and the work of a scheduler's round.
@@ -48,6 +51,13 @@ func ValidateReason(reason string) error {
 		return api.Errorf(api.CodeInvalidArgument, "reason has %d bytes; the limit is %d", len(reason), MaxMessageBytes)
 	}
 	return nil
+}
+
+// isWithinLimits checks the fields that a taint step copies into its events, which must not exceed
+// api.MaxEventBytes. It is true for the success of every scheduled run, but a worker can append any record.
+func (r PartitionRecord) isWithinLimits() bool {
+	return max(len(r.RunID), len(r.Job)) <= api.MaxStreamBytes && len(r.DiscoveredInputs) <= api.MaxRunInputs &&
+		!slices.ContainsFunc(r.DiscoveredInputs, func(name string) bool { return partition.Validate(name) != nil })
 }
 
 // ValidateOptions checks the fields that ParsePartitions does not.

@@ -169,6 +169,8 @@ func (r Reader) ReadPartition(name string) (PartitionHead, error) {
 	state, found := PartitionTypes.FindState(event.Type)
 	if !found {
 		state = api.PartitionMissing
+	} else if state == api.PartitionBuilt && !record.isWithinLimits() {
+		state, record = api.PartitionFailed, PartitionRecord{Message: "the partition's last record has an invalid run_id, job or discovered_inputs"}
 	}
 	head := PartitionHead{PartitionRecord: record, State: state, Version: last.Version, Position: event.Position, Time: event.Time, IsSealed: last.Seal, recordedState: state}
 	if head.IsSealed {

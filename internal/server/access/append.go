@@ -71,7 +71,8 @@ func selectWriteRole(part api.StreamAppend) auth.Role {
 	}
 	kind, _ := model.SplitStream(part.Stream)
 	for _, added := range part.Events {
-		if !slices.Contains(workerEventTypes[kind], added.Type) || added.Seal && kind != model.KindRun {
+		// Metadata can declare a newer event format, which suspends the realm's builds.
+		if !slices.Contains(workerEventTypes[kind], added.Type) || added.Seal && kind != model.KindRun || len(added.Metadata) > 0 {
 			return auth.RoleAdmin
 		}
 	}
