@@ -134,7 +134,9 @@ func TestSecondConsumerWithTheSameNameIsStopped(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.NoError(t, first.Close())
-	for page, pageError := range second.ReadPages(t.Context()) {
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+	defer cancel()
+	for page, pageError := range second.ReadPages(ctx) {
 		for _, event := range page.Events {
 			second.Acknowledge(event)
 		}

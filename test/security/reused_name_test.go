@@ -68,6 +68,7 @@ func TestCertificatesOfARemovedUserDoNotAuthenticateALaterOne(t *testing.T) {
 	f.runUserCommand("remove", "--yes")
 	f.runUserCommand("add")
 	later := f.issueCertificate()
+	f.runUserCommand("add", "--replace", "--grant", "admin")
 	require.ErrorContains(t, f.authenticateCertificate(earlier), `issued before user "007" was removed`)
 	require.NoError(t, f.authenticateCertificate(later))
 
