@@ -78,8 +78,8 @@ type pendingSave struct {
 	value   savedCursor
 }
 
-// OpenConsumer loads the cursor of the consumer name. A new consumer starts at
-// request.After and Filter.Since. An existing one ignores both and keeps its first Since. It requires
+// OpenConsumer loads the cursor of the consumer name. A consumer without a cursor starts at request.After
+// and at the first nonzero Filter.Since of its selection, which it saves. One with a cursor ignores both. It requires
 // the same Realm, StreamPrefix and Types as before, and that its last event is still at its cursor.
 func OpenConsumer(ctx context.Context, store api.Store, name string, request api.ReadEventsRequest) (*Consumer, error) {
 	if name == "" || request.Backward {
