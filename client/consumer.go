@@ -79,7 +79,7 @@ type pendingSave struct {
 }
 
 // OpenConsumer loads the cursor of the consumer name. A consumer without a cursor starts at request.After
-// and at the first nonzero Filter.Since of its selection, which it saves. One with a cursor ignores both. It requires
+// and at the earliest nonzero Filter.Since of its selection, which it saves. One with a cursor ignores both. It requires
 // the same Realm, StreamPrefix and Types as before, and that its last event is still at its cursor.
 func OpenConsumer(ctx context.Context, store api.Store, name string, request api.ReadEventsRequest) (*Consumer, error) {
 	if name == "" || request.Backward {
@@ -143,9 +143,10 @@ func (c *Consumer) loadCursor(ctx context.Context) error {
 }
 
 // establishSince loads or saves the Since of a consumer without a cursor, because a run can end before
-// it has acknowledged an event. Until there is a cursor, another selection replaces the stored one.
+// it has acknowledged an event. Until there is a cursor, another selection or an earlier Since replaces the stored one.
 func (c *Consumer) establishSince(ctx context.Context, stored savedCursor) error {
-	if c.version != api.NoStream && stored.hasSameSelection(c.saved) {
+	isEarlier := !c.saved.Since.IsZero() && c.saved.Since.Before(stored.Since)
+	if c.version != api.NoStream && stored.hasSameSelection(c.saved) && !isEarlier {
 		c.saved.Since = stored.Since
 		return nil
 	}

@@ -175,3 +175,14 @@ func TestNewConsumerAdoptsASinceThatCommitsBeforeItsOwn(t *testing.T) {
 		require.Equal(t, []string{"a"}, f.openConsumer(later).eventIDs)
 	})
 }
+
+func TestConsumerWithoutACursorAcceptsAndKeepsAnEarlierSince(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		earlier, later := selectReadings(), selectReadings()
+		earlier.Filter.Since, later.Filter.Since = time.Now(), time.Now().Add(time.Hour)
+		f.appendReadings("a")
+		require.Empty(t, f.openConsumer(later).eventIDs)
+		require.Equal(t, []string{"a"}, f.openConsumer(earlier).eventIDs)
+		require.Equal(t, []string{"a"}, f.openConsumer(later).eventIDs)
+	})
+}

@@ -70,6 +70,7 @@ four pages per second, so the acknowledgements trail the writes instead.
 | `replay --consumer NAME --since 1h`, whose first run is empty or killed before its first save | The next run computed a later `Since`, and skipped the events in between | `Since` is saved at the start |
 
 **`Since`.** The extra event has no cursor, and is written once per name and selection. It does not fix the selection, because a misspelled type would then use up the name.
+The first version silently ignored a retry with `--since 1d` after an empty run with `--since 1h`. An earlier `Since` now replaces the saved one until there is a cursor.
 
 **Users.** After such a deletion the file is equal to one that never had the name, so `user add` must treat every new name as reused.
 
