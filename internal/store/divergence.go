@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"slices"
 	"time"
 
@@ -26,10 +27,15 @@ type comparison struct {
 }
 
 // compareWithPeers compares log at position, or at the end of a peer's log if that is lower.
-func (s *Store) compareWithPeers(ctx context.Context, log machine.Log, position api.Position) comparison {
+// It skips the peers in timedOutPeers and adds those that time out, so that each delays a series of calls only once.
+func (s *Store) compareWithPeers(ctx context.Context, log machine.Log, position api.Position, timedOutPeers map[string]bool) comparison {
 	result := comparison{conflicting: map[string]event.Mark{}}
 	for _, peer := range s.listPeers() {
-		response, err := s.probePeer(ctx, peer, probeRequest{logName: log.PeerName, position: position})
+		if timedOutPeers[peer.Name] {
+			continue
+		}
+		response, err := s.probePeer(ctx, peer, probeRequest{logName: log.PeerName, position: position}, probeTimeout)
+		timedOutPeers[peer.Name] = errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
 		if err != nil || !response.isConfirmed {
 			continue
 		}
@@ -51,8 +57,8 @@ func (s *Store) checkDivergence(ctx context.Context, log machine.Log) error {
 	if log.History != nil || log.Committed == 0 || !s.consensus.Status().Confirmed {
 		return nil
 	}
-	position := log.Committed
-	result := s.compareWithPeers(ctx, log, position)
+	position, timedOutPeers := log.Committed, map[string]bool{}
+	result := s.compareWithPeers(ctx, log, position, timedOutPeers)
 	if len(result.conflicting) == 0 {
 		return nil
 	}
@@ -60,7 +66,7 @@ func (s *Store) checkDivergence(ctx context.Context, log machine.Log) error {
 	for _, mark := range result.conflicting {
 		position = min(position, mark.Position)
 	}
-	conflicting := s.compareWithPeers(ctx, log, position).conflicting
+	conflicting := s.compareWithPeers(ctx, log, position, timedOutPeers).conflicting
 	for _, mark := range conflicting {
 		if s.consensus.Status().HasMajority(func(name string) bool { return conflicting[name] == mark }) {
 			err := fmt.Errorf("log %s differs from the majority, which has %v; start this node again to rebuild it from its peers", log.Name, mark)

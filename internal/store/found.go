@@ -40,7 +40,7 @@ func (s *Store) checkMembersEmpty(ctx context.Context) error {
 		if member.Name == s.config.Node {
 			response, err = s.answerProbe(request)
 		} else {
-			response, err = s.probePeer(ctx, member, request)
+			response, err = s.probePeer(ctx, member, request, probeTimeout)
 		}
 		if err != nil {
 			return api.Errorf(api.CodeUnavailable, "every member must be running, but node %s does not answer: %v", member.Name, err)

@@ -20,6 +20,9 @@ import (
 // stallTimeout ends a transfer without progress, so that another peer is tried.
 const stallTimeout = 10 * time.Second
 
+// failoverTimeout is how long a transfer waits for a peer to answer before it tries the next one.
+const failoverTimeout = 2 * time.Second
+
 func (s *Store) serveTransfer(ctx context.Context, conn *transport.Conn) {
 	err := transfer.Serve(ctx, conn, func(name string) (transfer.Source, error) {
 		log, err := s.machine.FindLog(name)
@@ -51,8 +54,8 @@ func (s *Store) listPeers() []api.Member {
 	return peers
 }
 
-func (s *Store) dialPeer(ctx context.Context, peer api.Member, channel transport.Channel) (*transport.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+func (s *Store) dialPeer(ctx context.Context, peer api.Member, channel transport.Channel, timeout time.Duration) (*transport.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return s.config.Network.Dial(ctx, peer.PeerAddress, transport.Identity{Realm: s.config.Realm, Node: peer.Name}, channel)
 }
@@ -62,7 +65,7 @@ type transferFunc func(ctx context.Context, conn *transport.Conn, reportProgress
 
 // runTransfer runs a transfer from peer until it ends or stalls.
 func (s *Store) runTransfer(ctx context.Context, peer api.Member, run transferFunc) error {
-	conn, err := s.dialPeer(ctx, peer, TransferChannel)
+	conn, err := s.dialPeer(ctx, peer, TransferChannel, failoverTimeout)
 	if err != nil {
 		return err
 	}
@@ -101,7 +104,7 @@ func (s *Store) fetchFromPeers(ctx context.Context, logName string, sink transfe
 
 // fetchFromPeer first makes peer prove that it holds target. A fork then means that sink is at fault.
 func (s *Store) fetchFromPeer(ctx context.Context, peer api.Member, logName string, sink transfer.Sink, target event.Mark) error {
-	response, err := s.probePeer(ctx, peer, probeRequest{logName: logName, position: target.Position})
+	response, err := s.probePeer(ctx, peer, probeRequest{logName: logName, position: target.Position}, failoverTimeout)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ const (
 	probeChannel  transport.Channel = "store.probe"
 	probeVersion                    = 1
 	maxProbeBytes                   = 1024
-	probeTimeout                    = 2 * time.Second
+	probeTimeout                    = 10 * time.Second // Unlike failoverTimeout, it applies where no other peer can answer instead.
 )
 
 // probeRequest asks for the mark of a log at position, or at its end if that is lower.
@@ -89,13 +89,15 @@ func (s *Store) answerProbe(request probeRequest) (probeResponse, error) {
 	return response, err
 }
 
-func (s *Store) probePeer(ctx context.Context, peer api.Member, request probeRequest) (probeResponse, error) {
-	conn, err := s.dialPeer(ctx, peer, probeChannel)
+// probePeer waits up to timeout for the connection, and again for the response.
+func (s *Store) probePeer(ctx context.Context, peer api.Member, request probeRequest, timeout time.Duration) (probeResponse, error) {
+	conn, err := s.dialPeer(ctx, peer, probeChannel, timeout)
 	if err != nil {
 		return probeResponse{}, err
 	}
 	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(probeTimeout))
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	_ = conn.SetDeadline(time.Now().Add(timeout))
 	if _, err := conn.Write(frameProbeMessage(request.encode())); err != nil {
 		return probeResponse{}, err
 	}

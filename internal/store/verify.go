@@ -22,8 +22,9 @@ func (s *Store) Verify(ctx context.Context) (api.VerifyReport, error) {
 	}
 	view, repairedBefore := s.machine.View(), s.RepairedRanges()
 	logs, _ := view.OpenLogs() // CheckMirrorsWhole reports a mirror that cannot be opened.
+	timedOutPeers := map[string]bool{}
 	for _, log := range logs {
-		logReport, err := s.verifyLog(ctx, view, log)
+		logReport, err := s.verifyLog(ctx, view, log, timedOutPeers)
 		if report.Logs = append(report.Logs, logReport); err != nil {
 			report.Problems = append(report.Problems, fmt.Sprintf("log %s: %v", log.Name, err))
 		}
@@ -35,7 +36,7 @@ func (s *Store) Verify(ctx context.Context) (api.VerifyReport, error) {
 	return report, s.convertError(ctx, ctx.Err())
 }
 
-func (s *Store) verifyLog(ctx context.Context, view *machine.View, log machine.Log) (api.LogReport, error) {
+func (s *Store) verifyLog(ctx context.Context, view *machine.View, log machine.Log, timedOutPeers map[string]bool) (api.LogReport, error) {
 	// The repair precedes the scrub, which needs intact blocks to rebuild an index.
 	err := cmp.Or(log.Events.VerifyChain(ctx), s.repairLog(ctx, log), scrubLog(ctx, log, 0))
 	position := log.Committed
@@ -43,7 +44,7 @@ func (s *Store) verifyLog(ctx context.Context, view *machine.View, log machine.L
 		position, _ = view.ReadablePosition(log.Name)
 	}
 	mark, markErr := log.Events.MarkAt(position)
-	result := s.compareWithPeers(ctx, log, position)
+	result := s.compareWithPeers(ctx, log, position, timedOutPeers)
 	if len(result.conflicting) > 0 {
 		err = cmp.Or(err, fmt.Errorf("peers have other chain hashes: %v", result.conflicting))
 	}
