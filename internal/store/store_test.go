@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -229,8 +231,27 @@ func TestDirectoryBelongsToOneProcessAndOneRealm(t *testing.T) {
 	require.Len(t, node.replay(api.ReadEventsRequest{}), 1)
 }
 
+// runInChildProcess runs test, which must be the whole body of t, in a new process of the test binary.
+func runInChildProcess(t *testing.T, test func(*testing.T)) {
+	const childVariable = "REALMLOG_TEST_CHILD"
+	if os.Getenv(childVariable) == t.Name() {
+		test(t)
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=10m", "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), childVariable+"="+t.Name())
+	output, err := child.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "--- PASS: "+t.Name())
+}
+
 // This test is not parallel: with the race detector, its five nodes need seconds of CPU within one proposal timeout.
+// It has its own process, because the gigabytes of shadow memory that it leaves make later tests stall for seconds.
 func TestLargestAppendIsAtomicAndItsRetryIsDuplicate(t *testing.T) {
+	runInChildProcess(t, checkLargestAppend)
+}
+
+func checkLargestAppend(t *testing.T) {
 	realm := startRealm(t, nil)
 	appends := make([]api.StreamAppend, api.MaxAppendEvents)
 	for index := range appends {
