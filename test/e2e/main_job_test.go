@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -53,7 +54,14 @@ func TestHeadquartersReplaysWhatACutOffSiteAcknowledgedAndBuilt(t *testing.T) {
 
 	for _, name := range local.ListNodeNames(fleet.HQ) {
 		replayed := replayOnNode(t, local, name, api.ReadEventsRequest{Realm: site})
-		require.True(t, reflect.DeepEqual(siteEvents, replayed), "the %d events on %s differ from the site's %d", len(replayed), name, len(siteEvents))
+		// An election at the site appends a scheduler epoch, so its log can have grown.
+		later := replayOnNode(t, local, local.WaitForLeader(site).Name, api.ReadEventsRequest{Realm: site, After: siteEvents[len(siteEvents)-1].Cursor})
+		require.GreaterOrEqual(t, len(replayed), len(siteEvents), "node %s", name)
+		expected := slices.Concat(siteEvents, later[:min(len(later), len(replayed)-len(siteEvents))])
+		require.True(t, reflect.DeepEqual(expected, replayed), "the %d events on %s differ from the site's %d", len(replayed), name, len(expected))
+		for _, event := range later {
+			require.Equal(t, "EpochStarted", event.Type, "position %d", event.Position)
+		}
 		for _, partition := range partitions {
 			require.Equal(t, partition, string(requireAnswer(t, local.NewNodeClient(name).GetOutput, api.PartitionRequest{Partition: partition}).Data))
 		}
