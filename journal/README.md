@@ -62,3 +62,4 @@ One file per design decision: the problem, the options with their numbers, and w
 | [thousand-nodes](thousand-nodes.md) | What limits 1,000 nodes on one host? |
 | [final-measurements](final-measurements.md) | What did every run behind the published figures give? |
 | [long-runs](long-runs.md) | What did the long fault runs and 100,000-seed rounds find? |
+| [intermittent-unit-tests](intermittent-unit-tests.md) | Which package tests fail intermittently on a loaded host, and why? |
