@@ -63,3 +63,4 @@ One file per design decision: the problem, the options with their numbers, and w
 | [final-measurements](final-measurements.md) | What did every run behind the published figures give? |
 | [long-runs](long-runs.md) | What did the long fault runs and 100,000-seed rounds find? |
 | [intermittent-unit-tests](intermittent-unit-tests.md) | Which package tests fail intermittently on a loaded host, and why? |
+| [intermittent-process-tests](intermittent-process-tests.md) | Which tests on real processes depend on timing or on the absence of elections? |
