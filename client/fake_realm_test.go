@@ -35,6 +35,7 @@ type fakeRealm struct {
 
 type fakeNode struct {
 	httpConnectionCount, statusCount atomic.Int64
+	hasMirror                        atomic.Bool
 
 	service.Backend
 	realm *fakeRealm

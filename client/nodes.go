@@ -82,6 +82,16 @@ func (s *nodeSet) close() {
 	}
 }
 
+// listNodes returns the connections to the endpoints and the discovered members.
+func (s *nodeSet) listNodes() (nodes []*node) {
+	for address, node := range s.nodes {
+		if slices.Contains(s.endpoints, address) || slices.Contains(s.discovered, address) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // confirmLeader reports whether node promptly answers that it is the leader.
 func (s *nodeSet) confirmLeader(ctx context.Context, node *node) bool {
 	ctx, cancel := context.WithTimeout(ctx, minProbeTimeout+2*s.roundTrip)

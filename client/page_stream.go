@@ -41,7 +41,7 @@ func (p pageStream[Request, Page, Message]) readPages(ctx context.Context, c *Cl
 func (p pageStream[Request, Page, Message]) deliverWithRetries(ctx context.Context, c *Client, request Request, deliver func(Page) bool) error {
 	retry := retrier{client: c, kind: readCall}
 	for {
-		session, err := c.router.acquireSession(ctx)
+		session, err := retry.acquireSession(ctx)
 		if err == nil {
 			err = p.deliverPages(ctx, session, request, func(page Page) bool {
 				hasMore := p.advance(&request, page)

@@ -49,6 +49,22 @@ type retrier struct {
 	mayCommit bool
 	// holdsOverloadSlot is set while the call counts toward maxOverloadRetries.
 	holdsOverloadSlot bool
+	// refusingNode is set if the last attempt was a read that a ready node answered as unavailable.
+	refusingNode *node
+	// usesFallback is set if the session of the last attempt was not the router's.
+	usesFallback bool
+}
+
+// acquireSession returns the session for the next attempt.
+func (r *retrier) acquireSession(ctx context.Context) (*session, error) {
+	var fallback *session
+	if r.refusingNode != nil {
+		fallback = r.client.router.fallbacks.Load().openSession(ctx, r.refusingNode)
+	}
+	if r.usesFallback = fallback != nil; r.usesFallback {
+		return fallback, nil
+	}
+	return r.client.router.acquireSession(ctx)
 }
 
 // acquireOverloadSlot reports whether the call may go on after err. After its first
@@ -74,13 +90,22 @@ func (r *retrier) releaseOverloadSlot() {
 // It reports whether to try again, after a backoff that a change of node ends early.
 func (r *retrier) awaitRetry(ctx context.Context, failed *session, err error) bool {
 	r.mayCommit = r.mayCommit || api.CodeOf(err) == api.CodeOutcomeUnknown
+	r.refusingNode = nil
+	if r.kind == readCall && api.CodeOf(err) == api.CodeUnavailable && failed.isLive() && failed.node.isReady.Load() {
+		r.refusingNode = failed.node
+	}
 	if r.failedAt.IsZero() {
 		r.failedAt = time.Now()
 	}
-	if time.Since(r.failedAt) >= r.selectTimeout(err) {
+	// The end of a fallback session also interrupts a healthy waiting read, so the router's node has the last attempt.
+	if time.Since(r.failedAt) >= r.selectTimeout(err) && (!r.usesFallback || failed.isLive()) {
 		return false
 	}
 	r.delay = min(max(2*r.delay, minRetryDelay), maxRetryDelay)
+	if r.usesFallback {
+		// The router's session is already on another node, which must not end the backoff.
+		failed = r.client.router.session.Load()
+	}
 	r.client.router.awaitReplacement(ctx, failed, r.delay/2+rand.N(r.delay/2))
 	return ctx.Err() == nil
 }
@@ -117,7 +142,7 @@ func (c *Client) invoke(ctx context.Context, kind callKind, method string, reque
 	}
 	retry := retrier{client: c, kind: kind}
 	for {
-		session, err := c.router.acquireSession(ctx)
+		session, err := retry.acquireSession(ctx)
 		if err == nil {
 			startedAt := time.Now()
 			if err = session.invoke(ctx, kind, method, encoded, reply); err == nil {

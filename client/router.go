@@ -45,6 +45,8 @@ type router struct {
 	// activity is signaled by every call.
 	activity chan struct{}
 	session  atomic.Pointer[session]
+	// fallbacks is set before the first session.
+	fallbacks atomic.Pointer[fallbackNodes]
 	// surveyed is notified after every survey.
 	surveyed notify.Broadcaster
 
@@ -170,6 +172,9 @@ func (r *router) selectNode(current *session) bool {
 	r.mutex.Lock()
 	r.surveyError = err
 	r.mutex.Unlock()
+	if err == nil {
+		r.fallbacks.Store(&fallbackNodes{r.nodes.listNodes(), best.status})
+	}
 	if !current.isLive() {
 		if err == nil {
 			r.session.Store(newSession(r.ctx, best.node))
