@@ -161,7 +161,7 @@ The first version compared that share with one that counts a step as at least 20
 the target: 4% of unrelated stalls raised the model's rate from 111 to 149 MiB/s (30 s, 40 seeds). With one denominator for both shares it is 113.
 With two commits per step, the rate is 100 without stalls and fell only from 144 to 128. With 20 or more, nothing changed.
 
-The opposite error is in the next section. If a stall just before the heal covers over 5% of the baseline's commits, the baseline is too high and no probe corrects it.
+The opposite error remains; the next section has an attempt to correct it. If a stall just before the heal covers over 5% of the baseline's commits, the baseline is too high and no probe corrects it.
 In the model, the p99 then rises 3.6 times.
 
 On that host, the full-size run then took 288 and 280 s. The p99 at headquarters was 86 and 92 ms, against 31 ms in the one run before.
@@ -176,7 +176,7 @@ Commits cannot be faster with the catch-up than without it. So each 200 commits 
 If that is below 80% of the baseline, it replaces it, and a probe follows within 10 s. The figures are means over 40 seeds of the model, with a
 median latency of 3 ms and one slow second before the heal.
 
-| Quantile that is compared | None, as before | p95 | p99 (chosen) |
+| Quantile that is compared | None, as before | p95 | p99 |
 | --- | --- | --- | --- |
 | p99 ratio at a capacity of 100 MiB/s; no slow second | 1.71 | 1.71 | 1.71 |
 | That second is 2; 3; 20 times as slow | 2.72; 4.09; 21.2 | 2.10; 1.85; 1.85 | 2.62; 1.85; 1.85 |
@@ -186,6 +186,29 @@ median latency of 3 ms and one slow second before the heal.
 
 The p95 of 200 commits often misses frequent stalls by chance. The slow disk stays uncorrected, because the initial rate already overloads it.
 A probe at the start of every catch-up would cover it, but adds a second to each; it was not built.
+
+**On real nodes it gained nothing, so it was reverted.** It is `inflated-baseline.patch`. The other changes since 340cae0 are in its column too.
+
+| | 340cae0 | With the p99 rule |
+| --- | --- | --- |
+| 8 × 4 million, alternating: million events/s | 2.39, 1.79, 2.29 | 2.46, 2.06, 1.98 |
+| p99 ratio at headquarters | 1.91, 2.56, 1.78 | 2.18, 2.33, 1.77 |
+| Full size on one saturated host, two hours apart: seconds | 288, 280 | Over 408, 373 |
+| p99 at headquarters, ms | 86, 92 | Not recorded, 96 |
+
+## A leader that lags behind the watermark
+
+The run of over 408 s failed with 22 of 40 sites replayable. For its whole retry timeout, a read at headquarters got `unavailable`: the node had
+5,151,744 of a site's 5,182,149 committed events. Another site's progress line came 9 s late. The nodes' logs were not kept.
+
+A watermark needs only a majority, which need not include the leader, and the Go client sent every retry to the leader. It now retries such a read on another node.
+
+Why the node lagged is unknown. In the next run, a sample every 2 s never showed a node more than 2 s behind another. Two guesses:
+
+- Copies from peers share the paced rate, and so never close a gap. Wrong: only a rebuild is paced.
+- The credit window takes scheduling delays for a queue. In the link model at 1 Gbit/s and 2 ms, a jitter of 50 ms shrinks it to its minimum of 16 KiB and
+  gives 0.67 MB/s, and 100 ms gives 0.36 MB/s, which is about one site's rate in that run. A minimum of 256 KiB gives 69 and 16 MB/s. This was not seen on
+  real nodes, so the minimum is unchanged. It is the first thing to try on separate machines.
 
 ## Not tried
 

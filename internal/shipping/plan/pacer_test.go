@@ -171,16 +171,6 @@ func TestStallsThatEndedBeforeTheCatchUpDoNotLetItDoubleTheP99(t *testing.T) {
 	require.Less(t, p99.Seconds(), 2*p99Factor*baseline.Seconds())
 }
 
-func TestSlowSecondBeforeTheCatchUpDoesNotLetItDoubleTheP99(t *testing.T) {
-	const baseline = 3 * time.Millisecond
-	for _, slowLatency := range []time.Duration{3 * baseline, 20 * baseline} {
-		run := newPacerRun(1)
-		run.runFor(9*time.Second, func(float64) time.Duration { return baseline })
-		_, p99 := run.startCatchUp(time.Second, slowLatency).runFor(time.Minute, newLatencyModel(baseline, 100<<20))
-		require.Less(t, p99.Seconds(), 2*p99Factor*baseline.Seconds(), "latency of %v in the slow second", slowLatency)
-	}
-}
-
 func TestCatchUpContinuesWhileTheLeaderIsCongested(t *testing.T) {
 	run := startPacerRun(10*time.Second, 5*time.Millisecond)
 	run.sample.CommitIndex = maxApplyLag + 1

@@ -45,10 +45,6 @@ const (
 	// A probe that raises the baseline by changedBaselineFactor is repeated after recheckSteps.
 	changedBaselineFactor = 1.25
 	recheckSteps          = 100
-	// The baseline is compared with catchUpTailQuantile of each catchUpWindowSamples commits of the catch-up.
-	// Their baselineQuantile would often miss frequent stalls by chance.
-	catchUpWindowSamples = 200
-	catchUpTailQuantile  = 0.99
 	// Probes also repeat above highBackgroundShare, because the stalls may have ended.
 	highBackgroundShare = 0.02
 )
@@ -68,8 +64,7 @@ type feedback struct {
 // when the rate has halved, a probe almost stops the catch-up for a second and
 // measures the baseline again. If it has risen, the catch-up was not the cause,
 // and the rate returns to its peak. The probe may itself have met a stall, so
-// it is repeated later. A stall before the catch-up makes the baseline too high,
-// which shows when commits are faster with the catch-up than without it.
+// it is repeated later.
 type rateController struct {
 	// peakRate is the highest rate since the last probe.
 	rate, peakRate float64
@@ -78,7 +73,6 @@ type rateController struct {
 	backgroundShare float64
 	// window and previousWindow have commits without catch-up.
 	window, previousWindow histogram.Latencies
-	catchUpWindow          histogram.Latencies
 	// stepCount is since the last start or end of a probe, and stepsWithoutSlow since the last slow commit.
 	stepCount, stepsWithoutSlow int
 	// probeGapSteps doubles with each probe that confirms the baseline.
@@ -131,7 +125,6 @@ func (c *rateController) adjustRate(step *feedback) {
 		c.continueProbe(&step.latencies)
 		return
 	}
-	c.lowerInflatedBaseline(&step.latencies)
 	slowLatency, sampleCount := c.computeSlowLatency(step.hasAppends), max(step.latencies.CountSamples(), minStepSamples)
 	slowShare := min(float64(step.latencies.CountAtLeast(slowLatency))/float64(sampleCount), maxSlowShare)
 	if step.realm.Congested {
@@ -159,17 +152,6 @@ func (c *rateController) adjustRate(step *feedback) {
 	if step.realm.Saturated && (hasHalved && c.stepCount >= c.probeGapSteps || mayBeOutdated && c.stepCount >= recheckSteps) {
 		c.isProbing, c.stepCount, c.window, c.previousWindow = true, 0, histogram.Latencies{}, histogram.Latencies{}
 	}
-}
-
-// lowerInflatedBaseline takes the latency with catch-up as an upper bound of the baseline, until a probe measures it.
-func (c *rateController) lowerInflatedBaseline(latencies *histogram.Latencies) {
-	if c.catchUpWindow.Add(latencies); c.catchUpWindow.CountSamples() < catchUpWindowSamples {
-		return
-	}
-	if changedBaselineFactor*float64(c.catchUpWindow.FindQuantile(catchUpTailQuantile)) < float64(c.baseline) {
-		c.baseline, c.needsRecheck = c.catchUpWindow.FindQuantile(baselineQuantile), true
-	}
-	c.catchUpWindow = histogram.Latencies{}
 }
 
 func (c *rateController) continueProbe(latencies *histogram.Latencies) {
