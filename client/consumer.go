@@ -35,7 +35,7 @@ type savedCursor struct {
 	Realm        string   `json:"realm,omitempty"`
 	StreamPrefix string   `json:"stream_prefix,omitempty"`
 	Types        []string `json:"types,omitempty"`
-	// Since is that of the first run. A later one, as from a relative time, would skip the events in between.
+	// Since is the earliest of the runs without a cursor. A later one, as from a relative time, would skip the events in between.
 	Since time.Time `json:"since,omitzero"`
 }
 
@@ -290,7 +290,7 @@ func (c *Consumer) skipLateSave(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if version == c.version+1 && late.hasSameSelection(c.saved) && late.Cursor >= c.saved.Cursor {
+		if version == c.version+1 && late.hasSameSelection(c.saved) && late.Cursor >= c.saved.Cursor && !late.Since.Before(c.saved.Since) {
 			c.version = version
 			return nil
 		}

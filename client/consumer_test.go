@@ -186,3 +186,19 @@ func TestConsumerWithoutACursorAcceptsAndKeepsAnEarlierSince(t *testing.T) {
 		require.Equal(t, []string{"a"}, f.openConsumer(later).eventIDs)
 	})
 }
+
+func TestConsumerDoesNotOverwriteAnEarlierSince(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		earlier, later := selectReadings(), selectReadings()
+		earlier.Filter.Since, later.Filter.Since = time.Now(), time.Now().Add(time.Hour)
+		f.appendReadings("a")
+		require.NoError(t, f.openConsumer(later).Close())
+		time.Sleep(2 * time.Hour)
+		f.appendReadings("b")
+		narrower := f.openConsumer(later)
+		require.NoError(t, f.openConsumer(earlier).Close())
+		narrower.acknowledgeNext()
+		require.Equal(t, []string{"a", "b"}, f.openConsumer(earlier).eventIDs)
+		require.ErrorContains(t, narrower.Close(), "another process")
+	})
+}
