@@ -43,6 +43,8 @@ func TestHeadquartersRunsAPipelineOverASiteThatIsCutOff(t *testing.T) {
 	runCommand("hq", "want", "create", "site-01/rollup/09T00", "--id", "withdrawn")
 	require.Contains(t, runCommand("hq", "want", "why", "withdrawn"), "site-01 was last heard from")
 	runCommand("hq", "want", "cancel", "withdrawn")
+	// Any node can carry the link. One that has not applied the cancel would ship the want alone, and the site would start a run.
+	local.WaitForMirror("hq", "hq")
 	local.Heal("site-01")
 	hq.awaitWant("report", api.WantSatisfied)
 	hq.awaitWant("withdrawn", api.WantCanceled)

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -27,12 +28,14 @@ func TestCommands(t *testing.T) {
 			local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 3, HQNodes: 1, Workers: 1}, WorkerSlots: 4})
 			control := httptest.NewServer(fleet.NewControlHandler(local.Fleet))
 			t.Cleanup(control.Close)
-			binaryDirectory, follower := t.TempDir(), local.ListFollowers("site-01")[0]
+			leader, nodes := local.WaitForLeader("site-01"), local.Realm("site-01").Nodes
+			binaryDirectory, follower := t.TempDir(), nodes[slices.IndexFunc(nodes, func(node *fleet.Node) bool { return node != leader })]
 			require.NoError(t, os.Symlink(harness.BuildBinary(t), filepath.Join(binaryDirectory, "realmlog")))
 			testscript.RunT(sequentialT{t}, testscript.Params{Files: []string{script}, Setup: func(environment *testscript.Env) error {
 				environment.Setenv("PATH", fmt.Sprintf("%s%c%s", binaryDirectory, os.PathListSeparator, os.Getenv("PATH")))
 				environment.Setenv("GORACE", "atexit_sleep_ms=0")
 				environment.Setenv("REALMLOG_CONTROL", control.Listener.Addr().String())
+				environment.Setenv("LEADER_GRPC", leader.GRPCAddress)
 				environment.Setenv("FOLLOWER", follower.Name)
 				environment.Setenv("FOLLOWER_GRPC", follower.GRPCAddress)
 				environment.Setenv("FOLLOWER_HTTP", follower.HTTPAddress)
