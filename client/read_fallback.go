@@ -8,7 +8,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 )
 
-// fallbackProbeTimeout bounds the delay that a silent node adds to a retried read.
+// fallbackProbeTimeout bounds the delay that each silent node adds to a retried read.
 const fallbackProbeTimeout = time.Second
 
 // fallbackNodes serve the reads that the node in use refuses as unavailable although it is
@@ -19,26 +19,29 @@ type fallbackNodes struct {
 	status api.Status
 }
 
-// openSession probes one random node other than refusing, and returns a session on it or nil.
-// The router does not monitor that node, so the session ends after maxSilence.
+// openSession returns a session on a random node that answers, other than refusing, or nil if that
+// node is not usable. The router does not monitor the node, so the session ends after maxSilence.
 func (f *fallbackNodes) openSession(ctx context.Context, refusing *node) *session {
 	for _, index := range rand.Perm(len(f.nodes)) {
 		if f.nodes[index] == refusing {
 			continue
 		}
-		if !f.isUsable(ctx, f.nodes[index]) {
+		probeCtx, cancel := context.WithTimeout(ctx, fallbackProbeTimeout)
+		answer := f.nodes[index].probe(probeCtx)
+		cancel()
+		if answer.err != nil {
+			continue // A refusal can take seconds, so the retry timeout allows few attempts.
+		}
+		if !f.isUsable(answer) {
 			return nil
 		}
-		opened := newSession(ctx, f.nodes[index])
+		opened := newSession(ctx, answer.node)
 		time.AfterFunc(maxSilence, opened.cancel)
 		return opened
 	}
 	return nil
 }
 
-func (f *fallbackNodes) isUsable(ctx context.Context, candidate *node) bool {
-	ctx, cancel := context.WithTimeout(ctx, fallbackProbeTimeout)
-	defer cancel()
-	answer := candidate.probe(ctx)
+func (f *fallbackNodes) isUsable(answer answer) bool {
 	return answer.isReady() && !answer.isHTTP && answer.status.Realm == f.status.Realm && answer.status.Leader == f.status.Leader
 }
