@@ -187,7 +187,7 @@ median latency of 3 ms and one slow second before the heal.
 The p95 of 200 commits often misses frequent stalls by chance. The slow disk stays uncorrected, because the initial rate already overloads it.
 A probe at the start of every catch-up would cover it, but adds a second to each; it was not built.
 
-**On real nodes it gained nothing, so it was reverted.** It is `inflated-baseline.patch`. The other changes since 340cae0 are in its column too.
+**Real nodes showed no gain, so it was reverted.** It is `inflated-baseline.patch`. The other changes since 340cae0 are in its column too.
 
 | | 340cae0 | With the p99 rule |
 | --- | --- | --- |
@@ -195,6 +195,21 @@ A probe at the start of every catch-up would cover it, but adds a second to each
 | p99 ratio at headquarters | 1.91, 2.56, 1.78 | 2.18, 2.33, 1.77 |
 | Full size on one saturated host, two hours apart: seconds | 288, 280 | Over 408, 373 |
 | p99 at headquarters, ms | 86, 92 | Not recorded, 96 |
+
+I took those times for the rule's cost. That was a wrong guess: without it, a988a4a took 460 s at a p99 of 47 ms. So one pacer gave 280 to 460 s on this host,
+which cannot rank two of them. Separate machines must decide.
+
+## The slow seconds of the full-size run
+
+Beside the run of a988a4a, one process synced 400 bytes to the same disk every 20 ms, and another only slept for 20 ms. Their figures are the maxima
+of the two clock seconds that overlap a second of the benchmark.
+
+| Seconds whose p99 at headquarters is | Count | Median p99, ms | Median of the slowest sync, ms | With a sync above 25 ms | Median of the latest wakeup, ms |
+| --- | --- | --- | --- | --- | --- |
+| Above 50 ms | 42 | 64 | 38 | 38 | 4.0 |
+| At most 50 ms | 464 | 13 | 6 | 40 | 3.8 |
+
+So the tail is the shared disk's, not the scheduler's. Such seconds continue after the catch-up. Which of the 105 nodes on that disk cause them, or whether its host does, was not examined.
 
 ## A leader that lags behind the watermark
 
