@@ -154,3 +154,30 @@ at a load average of up to about 120.
 
 In the last run, those clients checked 217,000 events each from server-sent events and killed consumers, 48 imports, 75 backups, 1,654 runs and
 12 KurrentDB subscriptions. `prompt_refusal` examined no append in any of the five, so only [its own plan](fault-suite.md#plans-that-do-not-share-the-host) checks that promise.
+
+## Fourth audit
+
+A model reviewed the latest changes and then repeated the check on the code of a988a4a. Of that code, it wrote only the first two fixes below.
+
+| Finding of the review | Action |
+| --- | --- |
+| A running consumer took another process's save of an earlier `Since` for a late save and overwrote it, so the events in between were skipped. | It now stops. The new test fails without the fix. |
+| If the node chosen for a retried read was down, the read returned to the refusing leader. On three fake nodes, with one down and refusals of 5 s, 49 of 200 reads failed. | The client probes the next node, and none failed. That measurement is not a permanent test. |
+| docs/guarantees.md lacked five promises and several limits, and said that `verify` stops a diverged node. | Corrected. Only the background pass does that. |
+
+These are all runs, and none found a violation. Each was `make audit`. Two or three ran at once on 32 cores, at a load average of up to about 230.
+
+| Seed | Data | Faults | Acknowledged events | Longest time without an acknowledgement |
+| --- | --- | --- | --- | --- |
+| 165809133 | tmpfs | 165 | 142,048 | 3.7 s |
+| 2198460936 | tmpfs | 175 | 146,277 | 3.4 s |
+| 4221380827 | ext4 | 170 | 163,901 | 4.8 s |
+| 141687377, with `full` in place of `disk` and `member` | tmpfs | 161 | 130,988 | 3.8 s |
+| 2373141677, with the throwaway clients | tmpfs | 162 | 208,302 | 3.7 s |
+
+The throwaway clients were made stricter. They no longer accept "another process has saved a cursor", and they add consumers with a relative
+`--since`. They also check that no run is scheduled between the steps of a taint, and that its instances satisfy no later want.
+They covered 581 consumer processes, each restarted at once after a signal or an error, 97 applied taints, 1,701 runs, 40 imports and 70 backups.
+
+`prompt_refusal` again examined no append in these runs. Its own plan, which has no TLS, passed with 83 refusals.
+The checker's Go clients each use one node, so they never retry a read on another.

@@ -51,3 +51,7 @@ None failed without forced elections.
   It passed 20 further runs with elections.
 - `TestHeadquartersRunsAPipelineOverASiteThatIsCutOff` expects a want and its cancel, both made during the cut, to be imported
   before a run starts. It passed 20 runs with `-race`.
+
+A later review found by reading that the last two can fail with a correct product, and removed both assumptions. The script now lists the
+members on the node that acknowledged the removal, and appends through all endpoints. The pipeline test waits until every node of
+headquarters has applied the cancel, because any of them can carry the link. Each then passed 20 runs, and 5 with `-race`.
