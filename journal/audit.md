@@ -180,4 +180,4 @@ The throwaway clients were made stricter. They no longer accept "another process
 They covered 581 consumer processes, each restarted at once after a signal or an error, 97 applied taints, 1,701 runs, 40 imports and 70 backups.
 
 `prompt_refusal` again examined no append in these runs. Its own plan, which has no TLS, passed with 83 refusals.
-The checker's Go clients each use one node, so they never retry a read on another.
+The checker's retrying Go client uses all nodes, but how often it retried a refused read on another was not counted.
