@@ -104,3 +104,19 @@ before this change. Each cell is one run, with the slowest of 83 refusals in ms:
 In the last two rows, 81a38e8 started its load 30 to 45 s later and met less contention. All plans passed. So there is no sign of a regression, but 50 to 100 runnable threads
 do not explain 3 s either. Two of the late refusals ended 40 ms apart in two realms that had no link, which points to a stall of the host or of the test process
 rather than of a node. Its source is unknown, and the history of the failed run was not kept.
+
+### It failed again while running alone
+
+**This is open.** With the code of a988a4a, one of the runs under the race detector had a refusal after 3.01 s, with nothing else on the machine.
+So running the plan by itself did not fix it. From about second 7 to second 14, requests to both realms were slow, including local appends and stale reads.
+No node logged an election, and the test process never went over 0.3 s without a call in that period. These calls began between seconds 8.4 and 12.5:
+
+| Median; slowest, s | Go client | Unary gRPC | HTTP |
+| --- | --- | --- | --- |
+| Refusals as `owner_unreachable`, which need no disk | 2.47; 3.65 | 1.49; 3.25 | 0.05; 0.12 |
+| Other appends | 1.96; 4.90 | 1.18; 4.74 | 0.04; 2.12 |
+| Stale reads | 1.02; 4.14 | 0.94; 2.55 | 0.08; 2.23 |
+
+Most HTTP appends committed promptly, so a stalled disk does not explain it, and neither does the forwarding logic. Most of the delay is on the shared gRPC connections.
+Untested candidates: TCP retransmissions on loopback, large messages ahead on a connection, and stalls of single threads in the test process or a node.
+The next step is to repeat the plan with an execution trace of the test process, and with the kernel's retransmission and steal counters.
