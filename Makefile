@@ -1,5 +1,5 @@
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-NESTED_MODULES := $(dir $(wildcard benchmarks/*/go.mod experiments/*/go.mod))
+NESTED_MODULES := $(dir $(wildcard benchmarks/*/go.mod examples/*/go.mod experiments/*/go.mod))
 
 .PHONY: build
 build:
@@ -8,16 +8,38 @@ build:
 # TEST_FLAGS=-race enables the race detector, which needs a C compiler. A simulation has one goroutine and runs without it.
 # -count=1 disables the test cache, which does not see the binary that tests build.
 # The fault suite checks response times, so it does not share the cores with other packages.
+# The race detector of Go 1.26.8 crashes when two goroutines of a synctest bubble receive from expired timers at once.
+SYNCTEST_ENVIRONMENT := $(if $(filter -race,$(TEST_FLAGS)),GOTOOLCHAIN=go1.27.3)
 .PHONY: test
 test:
-	go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/simulation -e '/test/fault$$')
+	$(SYNCTEST_ENVIRONMENT) go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/simulation -e '/test/fault$$')
 	go test -count=1 -timeout 60m $(TEST_FLAGS) ./test/fault
 	go test -timeout 60m $(filter-out -race,$(TEST_FLAGS)) ./test/simulation/...
 	for module in $(NESTED_MODULES); do go test -C $$module $(TEST_FLAGS) ./... || exit 1; done
 
 .PHONY: lint
 lint:
+	CGO_ENABLED=0 GOOS=darwin go build ./client
+	for architecture in $(DIST_ARCHITECTURES); do CGO_ENABLED=0 GOARCH=$$architecture go vet ./cmd/... ./client/... && CGO_ENABLED=0 GOARCH=$$architecture go build -o /dev/null ./cmd/realmlog || exit 1; done
 	for module in . $(NESTED_MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) run ./...) || exit 1; done
+
+# Builds the previous release from the git history. The tests of upgrades are skipped without it.
+PREVIOUS_RELEASE := eaad2ed4857e4b7fb5436710d9cc1d5d7a39520d
+.PHONY: build-release
+build-release: .tools/release/$(PREVIOUS_RELEASE)/realmlog
+	ln -sf $(PREVIOUS_RELEASE)/realmlog .tools/release/realmlog
+.tools/release/$(PREVIOUS_RELEASE)/realmlog:
+	mkdir -p $(@D)/source
+	git archive --output $(@D)/source/source.tar $(PREVIOUS_RELEASE)
+	tar -C $(@D)/source -xf $(@D)/source/source.tar
+	CGO_ENABLED=0 go build -C $(@D)/source -trimpath -buildvcs=false -o ../realmlog ./cmd/realmlog
+	rm -r $(@D)/source
+
+# A shallow checkout has no previous release, which is reported but is no failure.
+.PHONY: build-release-if-available
+build-release-if-available:
+	@if git cat-file -e '$(PREVIOUS_RELEASE)^{commit}' 2>/dev/null; then $(MAKE) build-release; else \
+		echo 'WARNING: UPGRADES ARE NOT TESTED. This checkout lacks commit $(PREVIOUS_RELEASE); fetch its full history.' >&2; fi
 
 # Compares realmlog with NATS JetStream and etcd. PEERS_FLAGS=--help lists the flags.
 .PHONY: bench-peers build-peers
@@ -38,35 +60,44 @@ soak-fault:
 	go test ./test/fault -run TestSoak -v -timeout 0 -failfast $(SOAK_FLAGS)
 
 # Checks every promise with TLS, through every interface and under every class of faults.
+# The classes duplicate and restore need fleets of their own, without TLS.
 AUDIT_FLAGS ?= -duration 2m
 .PHONY: audit
 audit:
 	go test ./test/fault -run TestSoak -v -count 1 -timeout 0 -sites 2 -extended-rate 60 \
-		-faults kill,pause,disk,partition,outage,clock,worker,link,member $(AUDIT_FLAGS)
+		-faults kill,pause,disk,partition,outage,clock,worker,revoke,link,member $(AUDIT_FLAGS)
+	go test ./test/fault -run TestSoak -v -count 1 -timeout 0 -sites 2 -faults duplicate,kill,disk,outage,link $(AUDIT_FLAGS)
+	go test ./test/fault -run TestSoak -v -count 1 -timeout 0 -sites 2 -nodes 3 -rate 30 -build-rate 2 \
+		-faults restore,kill,pause,disk,partition,outage $(AUDIT_FLAGS)
+	go test ./test/fault -run TestSoak -v -count 1 -timeout 0 -sites 2 -nodes 3 -hq-storage-nodes 2 -retention -group-members 3 \
+		-extended-rate 15 -rate 30 -batch-events 200 -faults kill,pause,disk,partition,outage,link $(AUDIT_FLAGS)
+	go test ./test/e2e -run TestRandomOperations -v -count 1 -timeout 0 -operations.duration 2m
 
 .PHONY: lint-python
 lint-python:
-	ruff check examples
-	ruff format --check examples
+	ruff check examples test
+	ruff format --check examples test
 	mypy --strict examples
+	mypy --strict --ignore-missing-imports test/analytics
 
 .PHONY: soak-simulation
 soak: soak-simulation
 soak-simulation:
-	go test -timeout 0 -p 1 ./test/simulation/... -run RandomFaults -simulation.seed $$(date +%s)00000 -simulation.count $(or $(SEED_COUNT),10000)
+	go test -timeout 0 -p 1 ./test/simulation/... -simulation.seed $$(date +%s)00000 -simulation.count $(or $(SEED_COUNT),10000)
 
 RELEASE ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 DIST_DIR ?= dist
-DIST_ARCHITECTURES ?= amd64 arm64
+DIST_ARCHITECTURES ?= amd64 arm64 arm
 
-# One archive per architecture, with the binary, the changelog, deploy/ and docs/.
+# One archive per architecture, with the binary, the manual and the files that it links to.
 .PHONY: dist
 dist:
 	set -e; for architecture in $(DIST_ARCHITECTURES); do \
 		name=realmlog-$(RELEASE)-linux-$$architecture; \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -trimpath \
 			-ldflags '-X github.com/kolvana/realmlog/internal/cli.release=$(RELEASE)' -o "$(DIST_DIR)/$$name/realmlog" ./cmd/realmlog; \
-		cp -R CHANGELOG.md deploy docs "$(DIST_DIR)/$$name/"; \
+		cp -R --parents README.md CHANGELOG.md deploy docs journal examples api/realmlogv1/*.proto \
+			benchmarks/README.md benchmarks/catchup.gnuplot experiments/derived-id-filters test/README.md test/compat/README.md "$(DIST_DIR)/$$name/"; \
 		tar -C "$(DIST_DIR)" --owner=0 --group=0 -czf "$(DIST_DIR)/$$name.tar.gz" "$$name"; \
 		rm -r "$(DIST_DIR)/$$name"; \
 	done
@@ -83,6 +114,16 @@ $(CONSOLE_DIR)/node_modules/.package-lock.json: $(CONSOLE_DIR)/package-lock.json
 # Needs chromium on PATH, or the path of a Chromium or Chrome in REALMLOG_TEST_BROWSER.
 test-browser:
 	go test -tags browser -count=1 $(TEST_FLAGS) ./test/browser
+
+# Needs pyarrow and duckdb in python3, or in the interpreter that REALMLOG_TEST_PYTHON names.
+.PHONY: test-analytics
+test-analytics:
+	go test -tags analytics -count=1 $(TEST_FLAGS) ./test/analytics
+
+# Needs promtool, from Prometheus.
+.PHONY: test-alerts
+test-alerts:
+	promtool test rules test/monitoring/alerts_test.yaml
 
 # Prints each operation through each client interface. INTERFACES_FLAGS='-cells sensor/replay' selects cells.
 .PHONY: bench-interfaces

@@ -6,6 +6,9 @@ type StreamAppend struct {
 	Stream string
 	// ExpectedVersion is the stream's last version, NoStream, StreamExists or AnyVersion.
 	ExpectedVersion Version
+	// ExpectedHistory is the History of the page, event or result from which a numeric
+	// ExpectedVersion was taken. If it is 0, the Go client supplies the one that it has seen.
+	ExpectedHistory HistoryID
 	Events          []NewEvent
 }
 
@@ -17,6 +20,8 @@ type AppendResult struct {
 	LastVersion  Version `json:"last_version"`
 	// Position is that of the event with LastVersion.
 	Position Position `json:"position"`
+	// History is the owner's latest history, in which these versions and Position are valid.
+	History HistoryID `json:"history,omitempty"`
 	// Duplicate is true if an earlier attempt stored the events.
 	Duplicate bool `json:"duplicate"`
 }

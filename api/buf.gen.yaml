@@ -8,7 +8,7 @@ plugins:
     opt: paths=source_relative
   - local: [go, run, github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0]
     out: .
-    types: [realmlog.v1.Store]
+    types: [realmlog.v1.Store, realmlog.v1.Replay]
     opt:
       - paths=source_relative
       - features=marshal+unmarshal_unsafe+size+pool

@@ -21,6 +21,8 @@ type Builds interface {
 	// ApplyJobs atomically creates or replaces the definitions of jobs.
 	ApplyJobs(ctx context.Context, request ApplyJobsRequest) (JobList, error)
 	DeleteJob(ctx context.Context, request JobRequest) (JobInfo, error)
+	// RebuildJob makes every realm that runs a job rebuild its instances of other code versions, with their consumers.
+	RebuildJob(ctx context.Context, request JobRequest) (JobInfo, error)
 	GetJob(ctx context.Context, request JobRequest) (JobInfo, error)
 	// ListJobs lists the jobs that a realm has published or has imported from trusted realms.
 	ListJobs(ctx context.Context, request BuildListRequest) (JobList, error)
@@ -55,6 +57,8 @@ type Builds interface {
 	ListWorkers(ctx context.Context, request BuildListRequest) (WorkerList, error)
 	// DrainWorker stops or resumes the assignment of new runs to a worker of the local realm.
 	DrainWorker(ctx context.Context, request DrainWorkerRequest) (Worker, error)
+	// RenewWorker is called by a worker, so that it does not count as lost while it is idle.
+	RenewWorker(ctx context.Context, request RenewWorkerRequest) (WorkerRenewal, error)
 }
 
 // Limits of the build orchestrator.
@@ -65,6 +69,8 @@ const (
 	MaxPartitionPathBytes = 160
 	// MaxOutputBytes bounds an output that is stored as events.
 	MaxOutputBytes = 16 << 20
+	// MaxJobCodeBytes bounds the archive of a job's directory.
+	MaxJobCodeBytes = 6 << 20
 	// MaxRunLogBytes bounds the captured standard output and error of a run.
 	MaxRunLogBytes = 256 << 10
 	// MaxRunInputs bounds the inputs of one run.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"fmt"
 	"time"
 )
@@ -51,6 +52,46 @@ type Job struct {
 	// Env is added to the environment of the process. It is stored in readable events.
 	Env      map[string]string `json:"env,omitempty" yaml:"env,omitempty"`
 	Schedule *Schedule         `json:"schedule,omitempty" yaml:"schedule,omitempty"`
+	// Version names the job's logic. Instances of another version are stale. The default derives from CodeHash.
+	Version JobVersion `json:"version,omitempty" yaml:"version,omitempty"`
+	// CodeHash identifies the directory in which Command runs. ApplyJobsRequest.Code sets it.
+	CodeHash string `json:"code_hash,omitempty" yaml:"code_hash,omitempty"`
+	// Sources are the streams that the job reads. An event there after the start of a run makes its partition stale.
+	Sources []JobSource `json:"sources,omitempty" yaml:"sources,omitempty"`
+	// RebuildDelay is the time without an arrival after which a stale partition is rebuilt, 30s if 0. It waits ten times that at most.
+	RebuildDelay Duration `json:"rebuild_delay,omitempty" yaml:"rebuild_delay,omitempty"`
+	// OptionalInputs are like Inputs, but a partition is built without them once its want has
+	// waited for OptionalAfter. It is rebuilt when they arrive.
+	OptionalInputs []string `json:"optional_inputs,omitempty" yaml:"optional_inputs,omitempty"`
+	OptionalAfter  Duration `json:"optional_after,omitempty" yaml:"optional_after,omitempty"`
+}
+
+// HasV2Keys reports whether the job has a field that a node of format version 1 would ignore.
+func (j Job) HasV2Keys() bool {
+	return j.Version != "" || j.CodeHash != "" || len(j.Sources)+len(j.OptionalInputs) > 0
+}
+
+// JobVersion is a text such as "2" or "1.10". JSON may have it as a number.
+type JobVersion string
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (v *JobVersion) UnmarshalJSON(data []byte) error {
+	if json.Unmarshal(data, (*json.Number)(v)) == nil {
+		return nil
+	}
+	return json.Unmarshal(data, (*string)(v))
+}
+
+// JobSource names streams of the partition's own realm.
+type JobSource struct {
+	// StreamPrefix has no realm, and may use the variables of the job's Partition. Without a
+	// TimeField, an event concerns every value of a variable that StreamPrefix lacks.
+	StreamPrefix string `json:"stream_prefix" yaml:"stream_prefix"`
+	// TimeField is the dotted path, in an event's JSON data, of the time that selects its partition.
+	TimeField string `json:"time_field,omitempty" yaml:"time_field,omitempty"`
+	// Partition is the path for that time, written as in Schedule. The default is the
+	// schedule's, or follows from a variable named month, day, hour or minute.
+	Partition string `json:"partition,omitempty" yaml:"partition,omitempty"`
 }
 
 // Schedule creates wants at the ticks of a cron expression.
@@ -76,6 +117,10 @@ type JobInfo struct {
 	Realm     string    `json:"realm"`
 	Version   Version   `json:"version"`
 	UpdatedAt time.Time `json:"updated_at"`
+	// CodeVersion is the version that the job was applied with, or else the start of CodeHash. Job.Version is empty here.
+	CodeVersion string `json:"code_version,omitempty"`
+	// RebuildRequested is true once RebuildJob has been called for CodeVersion.
+	RebuildRequested bool `json:"rebuild_requested,omitempty"`
 }
 
 // JobList is one page of jobs. Next is empty on the last page, as in every list.
@@ -87,6 +132,8 @@ type JobList struct {
 // ApplyJobsRequest has the definitions to store. An unchanged definition keeps its version.
 type ApplyJobsRequest struct {
 	Jobs []Job `json:"jobs"`
+	// Code is an optional ZIP archive of up to MaxJobCodeBytes. It becomes the directory of each job without a CodeHash.
+	Code []byte `json:"code_base64,omitempty"`
 	// DryRun validates without storing.
 	DryRun bool `json:"dry_run,omitempty"`
 }

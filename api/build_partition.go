@@ -13,6 +13,8 @@ const (
 	PartitionBuilt    PartitionState = "built"
 	PartitionFailed   PartitionState = "failed"
 	PartitionTainted  PartitionState = "tainted"
+	// PartitionStale is built and usable, but lacks late events or inputs, or has another code version than its job.
+	PartitionStale PartitionState = "stale"
 )
 
 // Instance is a partition as one successful run built it.
@@ -36,11 +38,15 @@ type OutputContent struct {
 	Instance
 	Output
 	Data []byte `json:"data_base64"`
+	// Outdated is the state of the partition, unless that is PartitionBuilt. Without LastGood it can only be PartitionStale.
+	Outdated PartitionState `json:"outdated,omitempty"`
 }
 
 // PartitionRequest names a partition.
 type PartitionRequest struct {
 	Partition string `json:"partition"`
+	// LastGood makes GetOutput return the output of the last successful run, also if it has been tainted.
+	LastGood bool `json:"last_good,omitempty"`
 }
 
 // Partition is the state and lineage of a partition.
@@ -51,7 +57,11 @@ type Partition struct {
 	// RunID is the latest run.
 	RunID  string  `json:"run_id,omitempty"`
 	Output *Output `json:"output,omitempty"`
-	// Message says why the partition failed or is tainted.
+	// CodeVersion is that of the job in the run RunID.
+	CodeVersion string `json:"code_version,omitempty"`
+	// OmittedInputs are the optional inputs that the current instance was built without.
+	OmittedInputs []string `json:"omitted_inputs,omitempty"`
+	// Message says why the partition failed, is tainted or is stale, or that its inputs have several code versions.
 	Message   string    `json:"message,omitempty"`
 	UpdatedAt time.Time `json:"updated_at,omitzero"`
 	// Inputs are the instances that the current instance was built from.
@@ -77,6 +87,8 @@ const (
 	// TaintPending has not been applied by the partitions' realm.
 	TaintPending TaintState = "pending"
 	TaintApplied TaintState = "applied"
+	// TaintFailed was refused by the partitions' realm, or abandoned there by an admin.
+	TaintFailed TaintState = "failed"
 	// TaintPreview is the answer to a dry run.
 	TaintPreview TaintState = "preview"
 )
@@ -107,6 +119,8 @@ type Taint struct {
 	// PartitionsTruncated is true if there are more than MaxListedTaintPartitions.
 	PartitionsTruncated bool      `json:"partitions_truncated,omitempty"`
 	CreatedAt           time.Time `json:"created_at,omitzero"`
+	// Message says why the taint failed.
+	Message string `json:"message,omitempty"`
 }
 
 // TaintList is one page of taints, newest first within a realm.

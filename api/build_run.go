@@ -45,7 +45,7 @@ type Run struct {
 	EndedAt         time.Time `json:"ended_at,omitzero"`
 }
 
-// RunList is one page of runs, newest first within a realm.
+// RunList is one page of runs, newest first within a realm: by their end in a list of a terminal state.
 type RunList struct {
 	Runs []Run  `json:"runs"`
 	Next string `json:"next,omitempty"`
@@ -77,8 +77,10 @@ const (
 	WorkerDraining WorkerState = "draining"
 	// WorkerDrained is draining and has no live run.
 	WorkerDrained WorkerState = "drained"
-	// WorkerLost did not start or renew a run in time. An idle worker sends
-	// nothing, so its loss is noticed only when it is given a run.
+	// WorkerQuarantined fails jobs that succeed on other workers. It is given only
+	// occasional probes and the runs that no other worker accepts.
+	WorkerQuarantined WorkerState = "quarantined"
+	// WorkerLost did not start a run, or renew a run or its registration, in time.
 	WorkerLost    WorkerState = "lost"
 	WorkerStopped WorkerState = "stopped"
 )
@@ -93,6 +95,8 @@ type Worker struct {
 	RegisteredAt time.Time   `json:"registered_at"`
 	// LiveRunCount is nil for a worker of another realm.
 	LiveRunCount *int `json:"live_run_count,omitempty"`
+	// QuarantineReason is set during a quarantine, also if a drain or the loss of the worker decides State.
+	QuarantineReason string `json:"quarantine_reason,omitempty"`
 }
 
 // WorkerList is one page of workers, in name order.
@@ -104,6 +108,16 @@ type WorkerList struct {
 // DrainWorkerRequest drains a worker. The setting survives the worker's restarts.
 type DrainWorkerRequest struct {
 	Name string `json:"name"`
-	// Resume ends the drain.
+	// Resume ends the drain and any quarantine.
 	Resume bool `json:"resume,omitempty"`
+}
+
+// RenewWorkerRequest names a running worker of the local realm.
+type RenewWorkerRequest struct {
+	Name string `json:"name"`
+}
+
+// WorkerRenewal has the time until a worker's next call of RenewWorker.
+type WorkerRenewal struct {
+	Interval Duration `json:"interval"`
 }

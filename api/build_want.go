@@ -56,7 +56,7 @@ type Want struct {
 	EndedAt   time.Time `json:"ended_at,omitzero"`
 }
 
-// WantList is one page of wants, newest first within a realm.
+// WantList is one page of wants, newest first within a realm: by their end in a list of a terminal state.
 type WantList struct {
 	Wants []Want `json:"wants"`
 	Next  string `json:"next,omitempty"`
@@ -76,6 +76,7 @@ const (
 	BlockerFailure     BlockerKind = "failed"
 	BlockerNoJob       BlockerKind = "no_job"
 	BlockerDelivery    BlockerKind = "pending_delivery"
+	BlockerClock       BlockerKind = "clock"
 	BlockerScheduler   BlockerKind = "scheduler"
 )
 

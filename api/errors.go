@@ -19,6 +19,8 @@ const (
 	CodeUnknownRealm         Code = "unknown_realm"
 	CodeWrongExpectedVersion Code = "wrong_expected_version"
 	CodeEventIDConflict      Code = "event_id_conflict"
+	CodeEventIDExpired       Code = "event_id_expired"
+	CodeEventsDeleted        Code = "events_deleted"
 	CodeStreamSealed         Code = "stream_sealed"
 	CodeFailedPrecondition   Code = "failed_precondition"
 	CodeOverloaded           Code = "overloaded"
@@ -37,6 +39,10 @@ type Error struct {
 	Stream string `json:"stream,omitempty"`
 	// CurrentVersion is set for CodeWrongExpectedVersion; NoStream if Stream has no events.
 	CurrentVersion *Version `json:"current_version,omitempty"`
+	// History is the one in which CurrentVersion is valid.
+	History HistoryID `json:"history,omitempty"`
+	// Lost is set for a CodeFailedPrecondition whose request refers to another history.
+	Lost *LostRange `json:"lost,omitempty"`
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

@@ -23,8 +23,8 @@ type Position uint64
 
 // Cursor is a point in a replay: a Position in the replay of one realm, and the
 // count of events so far in the merged order. Cursor 0 precedes the first event.
-// Each restore of the answering realm adds a large random offset to the cursors
-// of later events, so that the cursor of a lost event gets CodeFailedPrecondition.
+// Each restore of the answering realm and each resolved fork adds a large random offset to the cursors
+// of later events, so that one that follows a lost event gets CodeFailedPrecondition. A Token survives more.
 type Cursor uint64
 
 // NewEvent is an event to append.
@@ -48,6 +48,8 @@ type Event struct {
 	Stream   string
 	Version  Version
 	Position Position
+	// History is the history of the event's realm in which it was written.
+	History HistoryID
 	// Cursor resumes the replay that returned this event. It is 0 in a stream read.
 	Cursor Cursor
 	// Time is the commit time in UTC. It never decreases within a realm.
@@ -91,3 +93,7 @@ func loadWord(text string) uint64 { return binary.LittleEndian.Uint64([]byte(tex
 
 // ConsumerStreamPrefix starts the NAME of each stream REALM/NAME that holds the cursor of a named consumer.
 const ConsumerStreamPrefix = "consumer/"
+
+// MetadataStreamSuffix follows the name of a stream in that of its KurrentDB metadata stream.
+// So each prefix that selects a stream, as in a grant, also selects its metadata.
+const MetadataStreamSuffix = "$$metadata"

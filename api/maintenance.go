@@ -9,19 +9,22 @@ import (
 // Maintenance verifies, backs up and restores a realm. Methods return *Error.
 type Maintenance interface {
 	// Verify reads every block and index of one node, repairs what is damaged,
-	// and compares the node's chain hashes with those of its peers.
+	// and compares the node's chain hashes with those of its peers. The leader also reads the archive.
 	Verify(ctx context.Context) (VerifyReport, error)
 	// Backup writes a consistent backup to output while appends continue.
 	Backup(ctx context.Context, request BackupRequest, output io.Writer) error
 	// CheckRestoreTarget fails unless every member is running and holds no events. It changes nothing.
 	CheckRestoreTarget(ctx context.Context) (RestoreTarget, error)
-	// Restore founds the realm as a new incarnation of the backup in input.
+	// Restore bootstraps the realm as a new incarnation of the backup in input. It first asks
+	// the linked realms for their mirrors, and adds the later events of the longest one.
 	Restore(ctx context.Context, request RestoreRequest, input io.Reader) (Incarnation, error)
 	// FenceMirror ends the mirrored incarnation of another realm at its watermark
 	// and starts the incarnation that a restore from this mirror continues.
 	FenceMirror(ctx context.Context, request FenceRequest) (Incarnation, error)
 	// ResolveFork keeps a forked mirror as an archive and mirrors the conflicting history.
 	ResolveFork(ctx context.Context, request ResolveForkRequest) (ForkResolution, error)
+	// RetireRealm stops expecting a link to a mirrored realm. Its mirror stays.
+	RetireRealm(ctx context.Context, request RetireRequest) (Retirement, error)
 }
 
 // VerifyReport is the result of verifying one node.
@@ -61,13 +64,23 @@ type RestoreTarget struct {
 	Node  string `json:"node"`
 	// StagedPosition is how much of the realm's log an interrupted restore has left on Node.
 	StagedPosition Position `json:"staged_position"`
+	// ArchiveURL is that in the configuration of Node.
+	ArchiveURL string `json:"archive_url,omitempty"`
 }
 
 // RestoreRequest has the options of a restore.
 type RestoreRequest struct {
 	// IncarnationID is the result of FenceMirror, whose event must end the
 	// backup. It is optional. The restore starts its own incarnation in either case.
+	// No other mirror continues a fence, so none is asked for.
 	IncarnationID string `json:"incarnation_id"`
+	// IgnoreCopies has path.Match patterns of the realms whose mirrors are neither awaited nor used.
+	IgnoreCopies []string `json:"ignore_copies,omitempty"`
+	// FromArchive replaces the backup with the restore point of that history, or CurrentHistory, in the node's archive.
+	// Unless IgnoreCopies has "*", a restore point that continues the backup replaces it in any case.
+	FromArchive HistoryID `json:"from_archive,omitempty"`
+	// DryRun reads only the header of the backup, asks for the mirrors and changes nothing.
+	DryRun bool `json:"dry_run"`
 }
 
 // Incarnation is the part of a realm's log that a restore starts.
@@ -77,9 +90,39 @@ type Incarnation struct {
 	ID string `json:"id"`
 	// ParentPosition is the last position kept from the previous incarnation.
 	ParentPosition Position `json:"parent_position"`
-	// ParentTime is the commit time at ParentPosition.
+	// ParentTime is the commit time at ParentPosition. A dry run that would use a copy leaves it zero.
 	ParentTime time.Time `json:"parent_time"`
+	// Copies describes the mirrors that a restore asked for, longest first.
+	Copies []LogCopy `json:"copies,omitempty"`
+	// UsesArchive is true if the realm is restored from a restore point in its own archive.
+	UsesArchive bool `json:"uses_archive,omitempty"`
 }
+
+// LogCopy is the mirror that Realm has of a realm that is being restored.
+type LogCopy struct {
+	Realm string `json:"realm"`
+	// Position is the end of the mirror.
+	Position Position  `json:"position"`
+	State    CopyState `json:"state"`
+	// Detail is the error of a copy in state CopyUnavailable.
+	Detail string `json:"detail,omitempty"`
+}
+
+// CopyState says why a restore has used a LogCopy or not.
+type CopyState string
+
+// States of a LogCopy. The last three describe a copy that is longer than the restored log.
+const (
+	CopyUsed      CopyState = "used"
+	CopyNotLonger CopyState = "not_longer"
+	CopyNoAnswer  CopyState = "no_answer"
+	// CopyFiltered has only the exported streams.
+	CopyFiltered CopyState = "filtered"
+	// CopyConflicting has another history than the backup.
+	CopyConflicting CopyState = "conflicting"
+	// CopyUnavailable could not be fetched. It makes a restore fail, except in a dry run.
+	CopyUnavailable CopyState = "unavailable"
+)
 
 // FenceRequest names the mirror to fence.
 type FenceRequest struct {
@@ -103,4 +146,18 @@ type ForkResolution struct {
 	ArchivePosition Position `json:"archive_position"`
 	// SharedPosition is how far the histories are known to be equal. More may turn out to be.
 	SharedPosition Position `json:"shared_position"`
+}
+
+// RetireRequest names a mirrored realm.
+type RetireRequest struct {
+	Realm string `json:"realm"`
+	Undo  bool   `json:"undo"`
+}
+
+// Retirement is the result of a RetireRequest.
+type Retirement struct {
+	Realm   string `json:"realm"`
+	Retired bool   `json:"retired"`
+	// Position is the end of the mirror.
+	Position Position `json:"position"`
 }

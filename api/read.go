@@ -2,24 +2,6 @@ package api
 
 import "time"
 
-// Generation identifies one history of a mirrored realm. It starts at 0 and rises
-// with each resolved fork, after which a position or version can belong to another
-// event. It is always 0 for the local realm and the merged order.
-//
-// A request with an earlier generation gets CodeFailedPrecondition, unless it reads
-// forward and everything before its start is in the prefix that both histories share.
-// So does a forward request without a generation that follows a replaced event.
-type Generation uint64
-
-// FoundingID is the random ID that `realmlog init` or `realmlog restore` gave the realm
-// that answers a read. Positions, versions, cursors and generations can belong to other
-// events after either command, so a request with another ID gets CodeFailedPrecondition.
-type FoundingID string
-
-// CurrentFounding in a request says that its start is a version or position of
-// the current history, as from an append, although another history may have had it too.
-const CurrentFounding FoundingID = "current"
-
 // ReadStreamRequest selects one page of a stream.
 type ReadStreamRequest struct {
 	Stream string
@@ -28,7 +10,7 @@ type ReadStreamRequest struct {
 	From     *Version
 	Backward bool
 	// Limit is at most MaxPageEvents; 0 means DefaultPageEvents. A page is also
-	// cut after MaxPageBytes, so a short page does not imply the end.
+	// cut after MaxPageBytes or before an unreachable deleted event, so a short page does not imply the end.
 	Limit int
 	// Stale reads the node's committed prefix without contacting a majority.
 	Stale bool
@@ -37,10 +19,9 @@ type ReadStreamRequest struct {
 	Wait bool
 	// MinPosition blocks until the stream's realm is readable up to this position.
 	MinPosition Position
-	// Generation is that of the page from which From was derived. It is optional.
-	Generation *Generation
-	// FoundingID is that of the same page, or CurrentFounding. It is optional.
-	FoundingID *FoundingID
+	// History is that of the page, event or append result from which From was derived.
+	// If it is 0, the Go client supplies the one that it has seen.
+	History HistoryID
 }
 
 // ResolveFrom returns From, or its default for the direction of the read.
@@ -62,10 +43,8 @@ type StreamPage struct {
 	Events      []Event
 	LastVersion Version
 	Sealed      bool
-	// Generation is the next request's Generation.
-	Generation Generation
-	// FoundingID is the next request's FoundingID.
-	FoundingID FoundingID
+	// History is the latest history of the stream's realm, in which the versions of the page are valid.
+	History HistoryID
 	// Mirror says how current the page is. It is nil for the local realm.
 	Mirror *MirrorStatus
 }
@@ -87,16 +66,22 @@ type ReadEventsRequest struct {
 	Wait bool
 	// MinPosition blocks until Realm is readable up to this position.
 	MinPosition Position
-	// Generation is that of the page from which After was taken. It is optional.
-	Generation *Generation
-	// FoundingID is that of the same page, or CurrentFounding. It is optional.
-	FoundingID *FoundingID
+	// History is that of the page from which After was taken. With Realm it may be that of an
+	// event or an append result, and After may then be a position.
+	History HistoryID
+	// Token is that of a page, and takes the place of After and History. After must be 0 or the Cursor of that page.
+	Token Token
+	// ReuseBuffers lets an iterator overwrite the events of a page, and their strings
+	// and payloads, once the body of the loop has returned. A long replay is then faster.
+	ReuseBuffers bool
 }
 
 // Filter restricts a replay. The zero value matches every event.
 type Filter struct {
-	// StreamPrefix includes the realm.
+	// StreamPrefix includes the realm, which may be a pattern of path.Match, as in "site-*/inventory/".
 	StreamPrefix string
+	// Origins, unless it is empty, matches the events of any of these realms or patterns.
+	Origins []string
 	// Types matches any of the listed event types.
 	Types []string
 	// Since is inclusive and Until is exclusive. A zero time is unbounded.
@@ -108,10 +93,10 @@ type EventPage struct {
 	Events []Event
 	// Cursor is the next request's After.
 	Cursor Cursor
-	// Generation is the next request's Generation.
-	Generation Generation
-	// FoundingID is the next request's FoundingID.
-	FoundingID FoundingID
+	// History is the one in which Cursor is valid: of the replayed realm, or of the answering realm in the merged order.
+	History HistoryID
+	// Token resumes the replay after this page. A backward replay has none.
+	Token Token
 	// End is true if no further event matched at the time of the read.
 	End bool
 	// Mirror is set in the replay of one remote realm.

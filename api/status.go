@@ -31,6 +31,61 @@ type Status struct {
 	Members []Member       `json:"members"`
 	Mirrors []MirrorStatus `json:"mirrors"`
 	Links   []LinkStatus   `json:"links"`
+	// FormatVersion is the format version that the realm has committed, and MaxFormatVersion the highest
+	// that this node supports. A node that supports only version 1 reports neither.
+	FormatVersion    int `json:"format_version"`
+	MaxFormatVersion int `json:"max_format_version"`
+	// DiscardedAppends counts the appends that this node had committed, but the realm's log lacks. See `realmlog discarded`.
+	DiscardedAppends uint64 `json:"discarded_appends,omitempty"`
+	// Placement is nil unless the realm keeps a mirror on only some of its nodes.
+	Placement *PlacementStatus `json:"placement,omitempty"`
+	// ReadPrefixes are those that the calling user may read. They are omitted if it may read every stream, or none.
+	ReadPrefixes []string `json:"read_prefixes,omitempty"`
+	// Clock is zero in the status of a node that supports only format version 1.
+	Clock ClockStatus `json:"clock,omitzero"`
+	// Storage is measured in the background, so it is some seconds old.
+	Storage StorageStatus `json:"storage,omitzero"`
+}
+
+// StorageStatus describes the disk use of a node, and the archive.
+type StorageStatus struct {
+	// UsedBytes is the size of the events and their indexes. BudgetBytes is 0 without a limit.
+	UsedBytes   int64 `json:"used_bytes"`
+	BudgetBytes int64 `json:"budget_bytes,omitempty"`
+	// Blocker says why the node keeps events beyond its budget.
+	Blocker string `json:"blocker,omitempty"`
+	// DaysUntilFull extrapolates the growth of the last day. It is nil without growth, or if the budget will end it.
+	DaysUntilFull *float64 `json:"days_until_full"`
+	// ArchiveError is set on the leader while its uploads fail.
+	ArchiveError string `json:"archive_error,omitempty"`
+	// Logs has the logs of which a part is archived or deleted.
+	Logs []StoredLog `json:"logs,omitempty"`
+}
+
+// StoredLog says where the events of the own log or of a mirror are.
+type StoredLog struct {
+	Name string `json:"name"`
+	// FirstLocalPosition is the first position that the nodes of this realm keep.
+	FirstLocalPosition Position `json:"first_local_position"`
+	// ArchivedPosition is the last position that a restore from the archive would have.
+	ArchivedPosition Position `json:"archived_position"`
+}
+
+// PlacementStatus describes the segments that a realm keeps on three of its nodes.
+type PlacementStatus struct {
+	Segments uint64 `json:"segments"`
+	// UnderReplicatedSegments have a node that is unreachable, damaged or still copying. UnderReplicatedEvents is their length.
+	UnderReplicatedSegments uint64          `json:"under_replicated_segments"`
+	UnderReplicatedEvents   uint64          `json:"under_replicated_events"`
+	Nodes                   []NodePlacement `json:"nodes"`
+}
+
+// NodePlacement is the share of one member in the placed segments.
+type NodePlacement struct {
+	Name   string `json:"name"`
+	Events uint64 `json:"events"`
+	// Draining is true while the member gives up its segments, to be removed.
+	Draining bool `json:"draining,omitempty"`
 }
 
 // Member is a node of a realm.
@@ -40,6 +95,12 @@ type Member struct {
 	GRPCAddress string `json:"grpc_address" yaml:"grpc_address"`
 	HTTPAddress string `json:"http_address" yaml:"http_address"`
 	Learner     bool   `json:"learner" yaml:"-"`
+	// Reachable is true in a Status if the answering node has heard from the member in the last 2.5 s.
+	// Serving is true if the member has then been caught up and in contact with a leader.
+	Reachable bool `json:"reachable" yaml:"-"`
+	Serving   bool `json:"serving" yaml:"-"`
+	// Storage marks a learner that is never promoted. It holds segments of mirrors, carries links and answers every request.
+	Storage bool `json:"storage,omitempty" yaml:"storage,omitempty"`
 }
 
 // MirrorStatus says how current the local copy of another realm's log is.
@@ -56,8 +117,14 @@ type MirrorStatus struct {
 	// UnindexedEvents is the count of readable events that this node has yet to index. It is 0 except
 	// during a catch-up. A read by stream or with a filter first indexes them.
 	UnindexedEvents uint64 `json:"unindexed_events,omitempty"`
+	// Filtered is true if the copy lacks events that the origin has not exported to the local realm.
+	Filtered bool `json:"filtered,omitempty"`
+	// Retired is true if no link to the origin is expected. Status.Links then has it only while it is connected.
+	Retired bool `json:"retired,omitempty"`
 	// Fork describes the conflicting history that stopped this mirror, if any.
 	Fork string `json:"fork,omitempty"`
+	// Health is set in a Status, but not in a page.
+	Health *RealmHealth `json:"health,omitempty"`
 }
 
 // LinkStatus describes the link between the local realm and another realm.
@@ -76,4 +143,10 @@ type LinkStatus struct {
 	// Node and RemoteNode are the nodes at the two ends while the link is connected.
 	Node       string `json:"node,omitempty"`
 	RemoteNode string `json:"remote_node,omitempty"`
+	// FormatVersion is the lower of the format versions of the two realms while the link is connected.
+	FormatVersion int `json:"format_version,omitempty"`
+	// RejectsHistory is true while Realm answers but takes no local events, because it mirrors another history of the local realm.
+	RejectsHistory bool `json:"rejects_history,omitempty"`
+	// ExceedsExports is true while Realm is connected and gets the whole local log only because the link has format version 1.
+	ExceedsExports bool `json:"exceeds_exports,omitempty"`
 }

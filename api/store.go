@@ -16,9 +16,9 @@ type Store interface {
 	Status(ctx context.Context) (Status, error)
 }
 
-// Admin founds a realm and changes its membership.
+// Admin bootstraps a realm and changes its membership.
 type Admin interface {
-	// Init founds the realm. Every configured member must be reachable and empty.
+	// Init bootstraps the realm. Every configured member must be reachable and empty.
 	Init(ctx context.Context) error
 	// AddMember adds member as a learner, which becomes a voter once it has caught up.
 	AddMember(ctx context.Context, member Member) error

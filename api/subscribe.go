@@ -5,7 +5,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 )
 
 // Bounds of the exponential backoff after a transient error in a subscription.
@@ -44,13 +44,13 @@ func ReplayEvents(ctx context.Context, store Store, request ReadEventsRequest) i
 
 // ReplayPages yields consecutive pages, which may be empty. It ends at the head
 // or with the first error; with request.Wait it behaves like SubscribeEvents.
-// Each page requires the Generation and FoundingID of the previous one.
+// Each page continues the Token of the previous one.
 func ReplayPages(ctx context.Context, store Store, request ReadEventsRequest) iter.Seq2[EventPage, error] {
 	reader := pageReader[ReadEventsRequest, EventPage]{
 		follows: request.Wait && !request.Backward, advance: (*ReadEventsRequest).Advance,
-		read: func(request ReadEventsRequest) (EventPage, error) {
-			if request.FoundingID == nil && request.After > 0 {
-				// The generation and founding ID of After must be known before a wait, which a reconnect can interrupt.
+		read: func(request ReadEventsRequest, isFirstPage bool) (EventPage, error) {
+			if isFirstPage && request.History == 0 && request.Token == "" && request.After > 0 {
+				// The history of After must be known before a wait, which a reconnect can interrupt.
 				request.Wait = false
 			}
 			return store.ReadEvents(ctx, request)
@@ -64,7 +64,7 @@ func ReplayPages(ctx context.Context, store Store, request ReadEventsRequest) it
 
 // Advance moves the request past page and reports whether another page can follow.
 func (r *ReadEventsRequest) Advance(page EventPage) bool {
-	r.After, r.Generation, r.FoundingID = page.Cursor, new(page.Generation), new(page.FoundingID)
+	r.After, r.History, r.Token = page.Cursor, page.History, page.Token
 	return !page.End || r.Wait && !r.Backward
 }
 
@@ -83,18 +83,18 @@ func ReadStreamEvents(ctx context.Context, store Store, request ReadStreamReques
 
 // ReadStreamPages yields consecutive pages of a stream. It ends at the stream's
 // end or with the first error; with request.Wait it behaves like SubscribeStream.
-// Each page requires the Generation and FoundingID of the previous one.
+// Each page requires the History of the previous one.
 func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest) iter.Seq2[StreamPage, error] {
 	reader := pageReader[ReadStreamRequest, StreamPage]{
 		follows: request.Wait && !request.Backward, advance: (*ReadStreamRequest).Advance,
 		// Most streams fit in one page.
 		readsFirstPage: true,
 	}
-	reader.read = func(request ReadStreamRequest) (StreamPage, error) {
-		if request.FoundingID != nil || request.ResolveFrom() == 0 || !reader.follows {
+	reader.read = func(request ReadStreamRequest, isFirstPage bool) (StreamPage, error) {
+		if !isFirstPage || request.History != 0 || request.ResolveFrom() == 0 || !reader.follows {
 			return store.ReadStream(ctx, request)
 		}
-		// The generation and founding ID of From must be known before a wait, as in ReplayPages.
+		// The history of From must be known before a wait, as in ReplayPages.
 		request.Wait = false
 		if page, err := store.ReadStream(ctx, request); CodeOf(err) != CodeNotFound {
 			return page, err
@@ -110,7 +110,7 @@ func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest
 
 // Advance moves the request past page and reports whether another page can follow.
 func (r *ReadStreamRequest) Advance(page StreamPage) bool {
-	r.Generation, r.FoundingID = new(page.Generation), new(page.FoundingID)
+	r.History = page.History
 	if len(page.Events) == 0 {
 		return r.Wait && !r.Backward && !page.Sealed
 	}
@@ -125,7 +125,7 @@ func (r *ReadStreamRequest) Advance(page StreamPage) bool {
 
 // pageReader reads the consecutive pages of either kind of request.
 type pageReader[Request, Page any] struct {
-	read    func(Request) (Page, error)
+	read    func(request Request, isFirstPage bool) (Page, error)
 	advance func(*Request, Page) (hasMore bool)
 	// stream, unless it is nil, replaces read. With readsFirstPage it does so from the second page.
 	stream         func(context.Context, Request) iter.Seq2[Page, error]
@@ -159,7 +159,7 @@ func (r pageReader[Request, Page]) readPages(ctx context.Context, first Request)
 
 func (r pageReader[Request, Page]) openPages(ctx context.Context, request Request, isFirstPage bool) iter.Seq2[Page, error] {
 	if r.stream == nil || isFirstPage && r.readsFirstPage {
-		return func(yield func(Page, error) bool) { yield(r.read(request)) }
+		return func(yield func(Page, error) bool) { yield(r.read(request, isFirstPage)) }
 	}
 	return r.stream(ctx, request)
 }

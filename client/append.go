@@ -2,29 +2,52 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 // maxPooledRequestBytes bounds the request of an appendCall that is kept for reuse.
 const maxPooledRequestBytes = 256 << 10
 
+const (
+	noDeadline       = time.Duration(math.MaxInt64)
+	maxAnswerReserve = time.Second
+)
+
 // appendCall is an encoded append. Each attempt gets one outcome, and one before
 // it if its context ends, after which the call is not used again.
 type appendCall struct {
-	request  wire.Encoded
+	request  protoconv.Encoded
 	outcomes chan appendOutcome
-	// ctx is nil once the caller has been released.
-	ctx context.Context
+	ctx      context.Context
 	// older links the queue of an appendStream, and queuedBytes and queuedCount sum the requests up to this one.
 	older                    *appendCall
 	queuedBytes, queuedCount atomic.Int64
-	// queuedAt is a duration since the creation of the node. The sender of a failed attempt can still read it.
-	queuedAt atomic.Int64
+	// queuedAt is from readClock, as are the other times.
+	queuedAt time.Duration
+	// deadline is that of the caller. After sendBy, an overloaded node is unlikely to answer in time.
+	deadline, sendBy time.Duration
+	// realm owns the streams. nestedCount counts toward wire.MaxNestedMessages.
+	realm       string
+	nestedCount int
+}
+
+func (c *appendCall) countChargedBytes() int64 { return int64(max(len(c.request), minChargedBytes)) }
+
+// setDeadline leaves half of the timeout of ctx, up to maxAnswerReserve, for the node's answer.
+func (c *appendCall) setDeadline(ctx context.Context) {
+	c.deadline, c.sendBy = noDeadline, noDeadline
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		c.deadline = deadline.Sub(clockOrigin)
+		c.sendBy = c.deadline - min(time.Until(deadline)/2, maxAnswerReserve)
+	}
 }
 
 type appendOutcome struct {
@@ -39,22 +62,47 @@ var appendCallPool = sync.Pool{New: func() any { return &appendCall{outcomes: ma
 // caller appended only once. Any error other than api.CodeOutcomeUnknown means
 // that no attempt wrote anything or ever will. It does not keep appends.
 func (c *Client) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
+	var scratch [2]api.StreamAppend
+	results, err := c.appendWithRetries(ctx, c.histories.completeAppends(appends, scratch[:0]))
+	if err != nil {
+		c.histories.recordError(err)
+		return nil, err
+	}
+	for index := range results {
+		c.histories.recordStream(results[index].Stream, results[index].History)
+	}
+	if realm, _ := api.SplitStream(results[0].Stream); realm != c.router.fallbacks.Load().status.Realm {
+		c.unmirrored.addResults(results)
+	}
+	return results, nil
+}
+
+func (c *Client) appendWithRetries(ctx context.Context, appends []api.StreamAppend) ([]api.AppendResult, error) {
 	// An oversized message would end the stream that other appends share.
 	err := api.ValidateAppend(appends)
 	if err != nil {
 		return nil, err
 	}
 	call := appendCallPool.Get().(*appendCall)
-	if call.request, err = wire.EncodeAppend(call.request, appends); err != nil {
+	call.request, err = protoconv.EncodeAppend(call.request, appends)
+	if err != nil {
 		return nil, api.AsError(err, api.CodeInvalidArgument)
 	}
+	// The sender compares these names, which needs no memory access if they have one address.
+	call.realm = c.histories.findRealm(appends[0].Stream).name
+	call.nestedCount = 1 + len(appends)
+	for index := range appends {
+		call.nestedCount += len(appends[index].Events)
+	}
+	isControl := event.IsControlAppend(appends)
+	call.setDeadline(ctx)
 	retry := retrier{client: c, kind: idempotentWrite}
 	defer retry.releaseOverloadSlot()
 	for {
 		var results []api.AppendResult
 		session, err := c.router.acquireSession(ctx)
 		if err == nil {
-			results, err = session.getAppendStream().attempt(ctx, call)
+			results, err = session.getAppendStream(isControl).attempt(ctx, call)
 		}
 		if err == nil {
 			// After a failed attempt, the sender of that stream could still read call.request.
@@ -66,7 +114,8 @@ func (c *Client) Append(ctx context.Context, appends ...api.StreamAppend) ([]api
 		if excludesEarlierAttempts(api.AsError(err, api.CodeInternal), appends) {
 			return nil, err
 		}
-		if !retry.acquireOverloadSlot(ctx, err) || !retry.awaitRetry(ctx, session, err) {
+		mayRetry := isControl || retry.acquireOverloadSlot(ctx, err)
+		if !mayRetry || !retry.awaitRetry(ctx, session, err) {
 			return nil, retry.finish(ctx, err)
 		}
 	}

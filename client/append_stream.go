@@ -4,18 +4,27 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+	"google.golang.org/grpc/mem"
+
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/base/bufferpool"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 const (
-	// maxBatchBytes bounds a message that has more than one request.
-	maxBatchBytes = 64 << 10
+	// maxBatchBytes bounds a message that has more than one request. After a send that flow control has delayed by
+	// slowSendDuration, maxSlowBatchBytes does: a node with a small window accepts one message of any size per round trip.
+	maxBatchBytes     = 64 << 10
+	maxSlowBatchBytes = 1 << 20
+	slowSendDuration  = 10 * time.Millisecond
 	// maxQueuedBytes bounds the requests that wait to be sent.
 	maxQueuedBytes = 64 << 20
 	// minChargedBytes is what a smaller request counts, which bounds the queue at 32,768 requests.
@@ -24,6 +33,8 @@ const (
 	// overload. A longer queue would only add latency, and the node would spend its time on receiving and refusing it.
 	overloadedQueueCount = 2048
 	overloadPeriod       = time.Second
+	// minCongestionDelay is the time since sending from which a caller's timeout indicates congestion.
+	minCongestionDelay = 50 * time.Millisecond
 	// deliveryGroupCount bounds the callers that one goroutine wakes. Each takes about 1 µs, mostly in cache misses.
 	deliveryGroupCount = 64
 	// cancellationCheckInterval bounds how long Append outlasts its context.
@@ -32,13 +43,13 @@ const (
 	checkIntervalPerCall = 2 * time.Microsecond
 )
 
-// A nested message takes at least 2 bytes, so a batch is within the node's limit.
-const _ = uint(wire.MaxNestedMessages - maxBatchBytes/2)
-
 // errQueueFull is formatted once, because refusals must be cheap under overload.
 var errQueueFull = api.Errorf(api.CodeOverloaded,
 	"the client has reached its limit of %d appends or %d MiB that wait to be sent (%d appends while the node is overloaded); retry later",
 	maxQueuedBytes/minChargedBytes, maxQueuedBytes>>20, overloadedQueueCount)
+
+// errNotSent is the refusal of a call whose context ended first.
+var errNotSent = api.Errorf(api.CodeUnavailable, "the request was not sent")
 
 // IsQueueFull reports whether err is an api.CodeOverloaded of the client's own queue of unsent appends, and not of a node.
 func IsQueueFull(err error) bool {
@@ -51,37 +62,60 @@ var closedQueue = new(appendCall)
 // appendStream multiplexes appends over one gRPC stream. Callers push their
 // encoded requests onto a lock-free list. The sender takes whatever was pushed
 // during its previous send, so a lone append is not delayed and concurrent appends
-// share messages. The receiver matches outcomes to calls by sequence number.
+// share messages. What the window of its appendLane excludes waits there.
+// The receiver matches outcomes to calls by sequence number.
 //
 // Callers do not select on their contexts: goroutines that share a context would
 // contend for the lock of its channel. A timer checks the contexts instead.
 type appendStream struct {
 	session *session
-	// queueReady is signaled when queue becomes non-empty.
-	queueReady chan struct{}
-	// queue is the newest call that has not been sent, nil or closedQueue.
+	// sendable is signaled when queue becomes non-empty, or an answer may have opened the window of a backlog.
+	sendable chan struct{}
+	_        cpu.CacheLinePad
+	// queue is the newest call that has not been sent, nil or closedQueue. Every caller writes it.
 	queue            atomic.Pointer[appendCall]
+	_                cpu.CacheLinePad
 	isCheckScheduled atomic.Bool
 	// overloadedUntil is the end of overloadPeriod, on the clock of appendCall.queuedAt.
 	overloadedUntil atomic.Int64
 
-	mutex        sync.Mutex
-	sentCalls    map[uint64]*appendCall
-	nextSequence uint64
+	// backlogBytes and backlogCount sum the backlogs of the lanes. They change only under mutex.
+	backlogBytes, backlogCount atomic.Int64
+
+	mutex sync.Mutex
+	lanes map[string]*appendLane
+	// backloggedLanes has each lane with a backlog once, in the order of service.
+	backloggedLanes []*appendLane
+	sentCalls       map[uint64]sentCall
+	nextSequence    uint64
 	// refusal is set once, before queue becomes closedQueue.
 	refusal *api.Error
 }
 
-func startAppendStream(session *session) *appendStream {
-	s := &appendStream{session: session, queueReady: make(chan struct{}, 1), sentCalls: map[uint64]*appendCall{}}
-	go func() { s.failCalls(s.receiveOutcomes()) }()
+// sentCall has what the receiver needs, so that it has no cache miss in call.
+type sentCall struct {
+	call   *appendCall
+	lane   *appendLane
+	sentAt time.Duration
+	// isReleased is set once the caller has left.
+	isReleased bool
+}
+
+func newAppendStream(session *session) *appendStream {
+	return &appendStream{session: session, sendable: make(chan struct{}, 1), lanes: map[string]*appendLane{}, sentCalls: map[uint64]sentCall{}}
+}
+
+// startAppendStream calls reset if the stream ends although its session remains usable.
+func startAppendStream(session *session, reset func()) *appendStream {
+	s := newAppendStream(session)
+	go func() { s.failCalls(s.receiveOutcomes(), reset) }()
 	return s
 }
 
 // attempt sends call once and waits for its outcome. If ctx ends first, the stream keeps call.
 func (s *appendStream) attempt(ctx context.Context, call *appendCall) ([]api.AppendResult, error) {
 	call.ctx = ctx
-	call.queuedAt.Store(int64(time.Since(s.session.node.createdAt)))
+	call.queuedAt = readClock()
 	if err := s.enqueue(call); err != nil {
 		return nil, err
 	}
@@ -92,34 +126,59 @@ func (s *appendStream) attempt(ctx context.Context, call *appendCall) ([]api.App
 
 func (s *appendStream) scheduleCancellationCheck() {
 	if !s.isCheckScheduled.Load() && s.isCheckScheduled.CompareAndSwap(false, true) {
+		s.session.pendingCount.Add(1)
 		time.AfterFunc(cancellationCheckInterval, s.releaseCanceledCalls)
 	}
 }
 
-// releaseCanceledCalls gives an unknown outcome to the calls whose context has ended.
+// releaseCanceledCalls answers the calls whose context has ended. Those that have not been sent never will be.
 func (s *appendStream) releaseCanceledCalls() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	waitingCount := 0
-	check := func(call *appendCall) {
-		if call.ctx != nil && call.ctx.Err() != nil {
-			call.ctx = nil
-			call.outcomes <- appendOutcome{err: api.Errorf(api.CodeOutcomeUnknown, "no answer from %s", s.session.node.address)}
-		} else if call.ctx != nil {
-			waitingCount++
+	if s.refusal != nil {
+		s.session.pendingCount.Add(-1)
+		return
+	}
+	now := readClock()
+	s.moveQueueToLanes(nil, now)
+	releaseIfCanceled := func(call *appendCall) bool {
+		if call.ctx.Err() == nil {
+			return false
 		}
+		s.backlogBytes.Add(-call.countChargedBytes())
+		s.backlogCount.Add(-1)
+		call.outcomes <- appendOutcome{err: new(*errNotSent)}
+		return true
 	}
-	newest := s.queue.Load()
-	for call := newest; call != nil; call = call.older {
-		check(call)
-	}
-	for _, call := range s.sentCalls {
-		check(call)
+	s.backloggedLanes = slices.DeleteFunc(s.backloggedLanes, func(lane *appendLane) bool {
+		lane.backlog, lane.lateCalls = slices.DeleteFunc(lane.backlog, releaseIfCanceled), slices.DeleteFunc(lane.lateCalls, releaseIfCanceled)
+		return lane.isEmpty()
+	})
+	waitingCount := s.backlogCount.Load()
+	for sequence, sent := range s.sentCalls {
+		call := sent.call
+		if sent.isReleased {
+			continue
+		}
+		if call.ctx.Err() == nil {
+			waitingCount++
+			continue
+		}
+		if now-sent.sentAt >= minCongestionDelay && sent.sentAt <= call.sendBy {
+			sent.lane.recordCongestion(sequence, s.nextSequence, now)
+		}
+		sent.isReleased = true
+		s.sentCalls[sequence] = sent
+		call.outcomes <- appendOutcome{err: api.Errorf(api.CodeOutcomeUnknown, "no answer from %s", s.session.node.address)}
 	}
 	// Only now may the next check be scheduled. Overlapping checks would hold mutex continuously.
 	if waitingCount > 0 {
 		time.AfterFunc(max(cancellationCheckInterval, time.Duration(waitingCount)*checkIntervalPerCall), s.releaseCanceledCalls)
-	} else if s.isCheckScheduled.Store(false); s.queue.Load() != newest {
+		return
+	}
+	s.session.pendingCount.Add(-1)
+	s.isCheckScheduled.Store(false)
+	if s.queue.Load() != nil {
 		s.scheduleCancellationCheck()
 	}
 }
@@ -133,18 +192,19 @@ func (s *appendStream) enqueue(call *appendCall) error {
 		if newest != nil {
 			queuedBytes, queuedCount = newest.queuedBytes.Load(), newest.queuedCount.Load()
 		}
-		if queuedBytes > maxQueuedBytes || queuedCount >= overloadedQueueCount && call.queuedAt.Load() < s.overloadedUntil.Load() {
+		isFull := queuedBytes+s.backlogBytes.Load() > maxQueuedBytes ||
+			queuedCount+s.backlogCount.Load() >= overloadedQueueCount && int64(call.queuedAt) < s.overloadedUntil.Load()
+		if isFull {
 			return new(*errQueueFull)
 		}
 		call.older = newest
-		call.queuedBytes.Store(queuedBytes + int64(max(len(call.request), minChargedBytes)))
+		call.queuedBytes.Store(queuedBytes + call.countChargedBytes())
 		call.queuedCount.Store(queuedCount + 1)
 		if !s.queue.CompareAndSwap(newest, call) {
 			continue
 		}
 		if newest == nil {
-			// This never blocks: the queue becomes nil only after the previous signal was received.
-			s.queueReady <- struct{}{}
+			notify.Signal(s.sendable)
 		}
 		return nil
 	}
@@ -160,48 +220,135 @@ func (s *appendStream) takeQueue(head *appendCall, calls []*appendCall) []*appen
 	return calls
 }
 
+// moveQueueToLanes requires the mutex. It uses the memory of the empty slice scratch, and returns it.
+func (s *appendStream) moveQueueToLanes(scratch []*appendCall, now time.Duration) []*appendCall {
+	calls := s.takeQueue(nil, scratch)
+	var lane *appendLane
+	var byteCount int64
+	for index, call := range calls {
+		if index == 0 || call.realm != calls[index-1].realm {
+			lane = s.findOrAddLane(call.realm)
+		}
+		if lane.isEmpty() {
+			s.backloggedLanes = append(s.backloggedLanes, lane)
+		}
+		lane.addCall(call, now)
+		byteCount += call.countChargedBytes()
+	}
+	s.backlogBytes.Add(byteCount)
+	s.backlogCount.Add(int64(len(calls)))
+	clear(calls)
+	return calls[:0]
+}
+
+func (s *appendStream) findOrAddLane(realm string) *appendLane {
+	if s.lanes[realm] == nil {
+		s.lanes[strings.Clone(realm)] = new(appendLane)
+	}
+	return s.lanes[realm]
+}
+
 // sendRequests leaves errors to the receiver, which gets the stream's status.
 func (s *appendStream) sendRequests(ctx context.Context, stream pb.Store_AppendStreamClient) {
 	var calls []*appendCall
-	var batch wire.Encoded
-	for {
-		select {
-		case <-s.queueReady:
-		case <-ctx.Done():
-			return
-		}
-		if len(calls) > 1 {
+	maxBytes := maxBatchBytes
+	for isBusy := false; notify.WaitForSignal(ctx, s.sendable); isBusy = len(calls) > 1 {
+		if isBusy && s.backlogCount.Load() == 0 {
 			// Under load, let the callers that are already runnable join this batch.
 			runtime.Gosched()
 		}
-		calls = s.registerQueuedCalls(calls[:0])
-		for index, call := range calls {
-			batch = append(batch, call.request...)
-			if index+1 < len(calls) && len(batch)+len(calls[index+1].request) <= maxBatchBytes {
-				continue
-			}
-			batch = wire.AppendQueueDelay(batch, time.Since(s.session.node.createdAt)-time.Duration(call.queuedAt.Load()))
-			if stream.SendMsg(batch) != nil {
-				return
-			}
-			batch = batch[:0]
+		var timing protoconv.BatchTiming
+		calls, timing = s.takeBatch(calls[:0], maxBytes)
+		if len(calls) == 0 {
+			continue
 		}
+		message := encodeBatch(calls, timing)
 		clear(calls)
+		startedAt := readClock()
+		if stream.SendMsg(message) != nil {
+			return
+		}
+		if readClock()-startedAt >= slowSendDuration {
+			maxBytes = maxSlowBatchBytes
+		} else {
+			maxBytes = maxBatchBytes
+		}
 	}
 }
 
-// registerQueuedCalls numbers the queued calls, which from then on may have reached the node.
-func (s *appendStream) registerQueuedCalls(calls []*appendCall) []*appendCall {
+// encodeBatch returns an AppendBatch in a buffer that gRPC takes without a copy.
+func encodeBatch(calls []*appendCall, timing protoconv.BatchTiming) mem.BufferSlice {
+	suffix := timing.Append(nil)
+	byteCount := len(suffix)
+	for _, call := range calls {
+		byteCount += len(call.request)
+	}
+	buffer := bufferpool.Get(byteCount)
+	message := (*buffer)[:0]
+	for _, call := range calls {
+		message = append(message, call.request...)
+	}
+	copy((*buffer)[len(message):], suffix)
+	return mem.BufferSlice{mem.NewBuffer(buffer, protoconv.BufferPool{})}
+}
+
+// takeBatch numbers the calls of the next message, which from then on may have reached
+// the node, and appends them to the empty slice calls. They are from one lane.
+func (s *appendStream) takeBatch(calls []*appendCall, maxBytes int) (_ []*appendCall, timing protoconv.BatchTiming) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.refusal != nil {
-		return nil
+		return calls, timing
 	}
-	calls = s.takeQueue(nil, calls)
+	now := readClock()
+	calls = s.moveQueueToLanes(calls, now)
+	index := slices.IndexFunc(s.backloggedLanes, (*appendLane).isOpen)
+	if index < 0 {
+		return calls, timing
+	}
+	lane := s.backloggedLanes[index]
+	calls = s.takeFromLane(lane, calls, maxBytes, now)
+	s.backloggedLanes = slices.Delete(s.backloggedLanes, index, index+1)
+	if !lane.isEmpty() {
+		s.backloggedLanes = append(s.backloggedLanes, lane)
+	}
+	if slices.ContainsFunc(s.backloggedLanes, (*appendLane).isOpen) {
+		notify.Signal(s.sendable)
+	}
+	var deadline time.Duration
 	for _, call := range calls {
-		s.sentCalls[s.nextSequence] = call
+		s.sentCalls[s.nextSequence] = sentCall{call: call, lane: lane, sentAt: now}
 		s.nextSequence++
+		deadline = max(deadline, call.deadline)
 	}
+	if len(calls) > 0 {
+		timing.QueueDelay = now - max(calls[len(calls)-1].queuedAt, lane.openedAt)
+	}
+	if deadline != noDeadline {
+		timing.Timeout = max(deadline-now, time.Millisecond)
+	}
+	return calls, timing
+}
+
+// takeFromLane appends the calls that the window and the limits of a message allow to calls.
+func (s *appendStream) takeFromLane(lane *appendLane, calls []*appendCall, maxBytes int, now time.Duration) []*appendCall {
+	batchBytes, nestedCount, chargedBytes := 0, 0, int64(0)
+	fits := func(call *appendCall) bool {
+		return len(calls) == 0 || batchBytes+len(call.request) <= maxBytes && nestedCount+call.nestedCount <= protoconv.MaxNestedMessages
+	}
+	for lane.isOpen() && !lane.isEmpty() {
+		call := lane.takeCall(now, fits)
+		if call == nil {
+			break
+		}
+		batchBytes += len(call.request)
+		nestedCount += call.nestedCount
+		calls = append(calls, call)
+		chargedBytes += call.countChargedBytes()
+		lane.unansweredCount++
+	}
+	s.backlogBytes.Add(-chargedBytes)
+	s.backlogCount.Add(-int64(len(calls)))
 	return calls
 }
 
@@ -247,27 +394,38 @@ func deliverAnswers(answers []appendAnswer) {
 func (s *appendStream) takeCalls(batch *pb.AppendOutcomeBatch) []appendAnswer {
 	answers := make([]appendAnswer, len(batch.Outcomes))
 	for index, outcome := range batch.Outcomes {
-		answers[index].outcome.results, answers[index].outcome.err = wire.FromOutcome(outcome)
-	}
-	if slices.ContainsFunc(answers, func(answer appendAnswer) bool { return api.CodeOf(answer.outcome.err) == api.CodeOverloaded }) {
-		s.overloadedUntil.Store(int64(time.Since(s.session.node.createdAt) + overloadPeriod))
+		answers[index].outcome.results, answers[index].outcome.err = protoconv.FromOutcome(outcome)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	now := readClock()
 	for index, outcome := range batch.Outcomes {
-		answers[index].call = s.sentCalls[outcome.Sequence]
+		sent, isKnown := s.sentCalls[outcome.Sequence]
+		if !isKnown {
+			continue
+		}
 		delete(s.sentCalls, outcome.Sequence)
+		answers[index].call = sent.call
+		isOverloaded := api.CodeOf(answers[index].outcome.err) == api.CodeOverloaded
+		if isOverloaded {
+			sent.lane.recordCongestion(outcome.Sequence, s.nextSequence, now)
+			s.overloadedUntil.Store(int64(now + overloadPeriod))
+		}
+		sent.lane.recordAnswer(!isOverloaded && !sent.isReleased, now)
+	}
+	if len(s.backloggedLanes) > 0 {
+		notify.Signal(s.sendable)
 	}
 	return answers
 }
 
 // failCalls ends the unanswered calls after the stream ended with err. A node that ends a stream for
 // overload has answered every append that it started, and stays in use. Any other end cancels the session.
-func (s *appendStream) failCalls(err error) {
+func (s *appendStream) failCalls(err error, reset func()) {
 	refusal := s.session.classifyError(err, readCall)
 	sentError := refusal
 	if refusal.Code == api.CodeOverloaded {
-		s.session.resetAppendStream()
+		reset()
 	} else {
 		s.session.cancel()
 		sentError = s.session.describeFailure(api.CodeOutcomeUnknown, err)
@@ -275,11 +433,15 @@ func (s *appendStream) failCalls(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.refusal = refusal
-	for _, call := range s.takeQueue(closedQueue, nil) {
+	unsentCalls := s.takeQueue(closedQueue, nil)
+	for _, lane := range s.backloggedLanes {
+		unsentCalls = slices.Concat(unsentCalls, lane.lateCalls, lane.backlog)
+	}
+	for _, call := range unsentCalls {
 		call.outcomes <- appendOutcome{err: s.refusal}
 	}
-	for _, call := range s.sentCalls {
-		call.outcomes <- appendOutcome{err: sentError}
+	for _, sent := range s.sentCalls {
+		sent.call.outcomes <- appendOutcome{err: sentError}
 	}
-	s.sentCalls = nil
+	s.lanes, s.backloggedLanes, s.sentCalls = nil, nil, nil
 }

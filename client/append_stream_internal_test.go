@@ -8,19 +8,15 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 func TestQueueIsShortOnlyAfterARecentRefusalForOverload(t *testing.T) {
-	createdAt := time.Now()
-	stream := &appendStream{session: &session{node: &node{createdAt: createdAt}}, queueReady: make(chan struct{}, 1)}
-	enqueueAt := func(queuedAt time.Duration) error {
-		call := new(appendCall)
-		call.queuedAt.Store(int64(queuedAt))
-		return stream.enqueue(call)
-	}
+	stream := newAppendStream(&session{node: &node{}})
+	enqueueAt := func(queuedAt time.Duration) error { return stream.enqueue(&appendCall{queuedAt: queuedAt}) }
 	receiveRefusal := func(code api.Code) {
-		stream.takeCalls(&pb.AppendOutcomeBatch{Outcomes: []*pb.AppendOutcome{{Error: wire.ToError(api.Errorf(code, "refused"))}}})
+		stream.sentCalls[0] = sentCall{lane: &appendLane{unansweredCount: 1}}
+		stream.takeCalls(&pb.AppendOutcomeBatch{Outcomes: []*pb.AppendOutcome{{Error: protoconv.ToError(api.Errorf(code, "refused"))}}})
 	}
 	receiveRefusal(api.CodeWrongExpectedVersion)
 	for range overloadedQueueCount + 1 {
@@ -28,5 +24,21 @@ func TestQueueIsShortOnlyAfterARecentRefusalForOverload(t *testing.T) {
 	}
 	receiveRefusal(api.CodeOverloaded)
 	require.True(t, IsQueueFull(enqueueAt(0)))
-	require.NoError(t, enqueueAt(time.Since(createdAt)+overloadPeriod))
+	require.NoError(t, enqueueAt(readClock()+overloadPeriod))
+}
+
+func TestBacklogIsSentInOrderUnlessCallsBecomeLate(t *testing.T) {
+	takeAll := func(now time.Duration, sendBys ...time.Duration) (order []time.Duration) {
+		var lane appendLane
+		for _, sendBy := range sendBys {
+			lane.addCall(&appendCall{sendBy: sendBy, deadline: sendBy}, 0)
+		}
+		for !lane.isEmpty() {
+			order = append(order, lane.takeCall(now, func(*appendCall) bool { return true }).sendBy)
+		}
+		return order
+	}
+	require.Equal(t, []time.Duration{10, 20, 30, 40}, takeAll(5, 10, 20, 30, 40))
+	require.Equal(t, []time.Duration{40, 30, 20, 10}, takeAll(25, 10, 20, 30, 40))
+	require.Equal(t, []time.Duration{noDeadline, 40, 10}, takeAll(25, 10, noDeadline, 40))
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/event/workload"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
 	"github.com/kolvana/realmlog/internal/server/service"
-	"github.com/kolvana/realmlog/internal/workload"
 )
 
 // constantBackend answers without a store, so that benchmarks measure the protocol alone.

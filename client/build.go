@@ -3,8 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
-
-	"github.com/google/uuid"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
@@ -12,6 +11,16 @@ import (
 
 // ApplyJobs implements api.Builds.
 func (c *Client) ApplyJobs(ctx context.Context, request api.ApplyJobsRequest) (api.JobList, error) {
+	if len(request.Code) > 0 || slices.ContainsFunc(request.Jobs, api.Job.HasV2Keys) {
+		status, err := c.Status(ctx)
+		// A node that reports no format version would store the jobs without the fields that it does not know.
+		if err == nil && status.FormatVersion == 0 {
+			err = api.Errorf(api.CodeFailedPrecondition, "a job's code, version, sources and optional_inputs need format version 2; upgrade every node of realm %q", status.Realm)
+		}
+		if err != nil {
+			return api.JobList{}, err
+		}
+	}
 	return invokeConverted[api.JobList](ctx, c, idempotentWrite, pb.Builds_ApplyJobs_FullMethodName, request, &pb.ApplyJobsRequest{}, &pb.JobList{})
 }
 
@@ -32,7 +41,7 @@ func (c *Client) ListJobs(ctx context.Context, request api.BuildListRequest) (ap
 
 // CreateWant implements api.Builds.
 func (c *Client) CreateWant(ctx context.Context, request api.CreateWantRequest) (api.Want, error) {
-	request.ID = cmp.Or(request.ID, uuid.NewString())
+	request.ID = cmp.Or(request.ID, api.NewID())
 	return invokeConverted[api.Want](ctx, c, idempotentWrite, pb.Builds_CreateWant_FullMethodName, request, &pb.CreateWantRequest{}, &pb.Want{})
 }
 
@@ -93,7 +102,7 @@ func (c *Client) GetOutput(ctx context.Context, request api.PartitionRequest) (a
 
 // CreateTaint implements api.Builds.
 func (c *Client) CreateTaint(ctx context.Context, request api.CreateTaintRequest) (api.Taint, error) {
-	request.ID = cmp.Or(request.ID, uuid.NewString())
+	request.ID = cmp.Or(request.ID, api.NewID())
 	return invokeConverted[api.Taint](ctx, c, idempotentWrite, pb.Builds_CreateTaint_FullMethodName, request, &pb.CreateTaintRequest{}, &pb.Taint{})
 }
 
@@ -109,7 +118,7 @@ func (c *Client) ListTaints(ctx context.Context, request api.BuildListRequest) (
 
 // CreateBackfill implements api.Builds.
 func (c *Client) CreateBackfill(ctx context.Context, request api.CreateBackfillRequest) (api.Backfill, error) {
-	request.ID = cmp.Or(request.ID, uuid.NewString())
+	request.ID = cmp.Or(request.ID, api.NewID())
 	return invokeConverted[api.Backfill](ctx, c, idempotentWrite, pb.Builds_CreateBackfill_FullMethodName, request, &pb.CreateBackfillRequest{}, &pb.Backfill{})
 }
 
@@ -136,4 +145,14 @@ func (c *Client) ListWorkers(ctx context.Context, request api.BuildListRequest) 
 // DrainWorker implements api.Builds.
 func (c *Client) DrainWorker(ctx context.Context, request api.DrainWorkerRequest) (api.Worker, error) {
 	return invokeConverted[api.Worker](ctx, c, idempotentWrite, pb.Builds_DrainWorker_FullMethodName, request, &pb.DrainWorkerRequest{}, &pb.Worker{})
+}
+
+// RebuildJob implements api.Builds.
+func (c *Client) RebuildJob(ctx context.Context, request api.JobRequest) (api.JobInfo, error) {
+	return invokeConverted[api.JobInfo](ctx, c, idempotentWrite, pb.Builds_RebuildJob_FullMethodName, request, &pb.JobRequest{}, &pb.JobInfo{})
+}
+
+// RenewWorker implements api.Builds.
+func (c *Client) RenewWorker(ctx context.Context, request api.RenewWorkerRequest) (api.WorkerRenewal, error) {
+	return invokeConverted[api.WorkerRenewal](ctx, c, idempotentWrite, pb.Builds_RenewWorker_FullMethodName, request, &pb.RenewWorkerRequest{}, &pb.WorkerRenewal{})
 }

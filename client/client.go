@@ -1,7 +1,8 @@
 // Package client is the Go client of realmlog.
 //
 // A Client talks to one realm. It discovers the realm's nodes from any one
-// address, prefers the leader, and retries on another node after a failure.
+// address, uses the leader unless that has too many clients, and retries on
+// another node after a failure.
 // Share one Client among goroutines: it coalesces their appends. Subscribe with
 // api.SubscribeEvents and api.SubscribeStream, or with a Consumer.
 //
@@ -18,7 +19,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 // DefaultRetryTimeout is the default of Config.RetryTimeout.
@@ -46,6 +47,9 @@ type Client struct {
 	router        *router
 	retryTimeout  time.Duration
 	overloadSlots *semaphore.Weighted
+	histories     seenHistories
+	hedger        hedger
+	unmirrored    unmirroredAppends
 }
 
 var (
@@ -61,7 +65,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{router: startRouter(nodes), overloadSlots: semaphore.NewWeighted(maxOverloadRetries), retryTimeout: cmp.Or(config.RetryTimeout, DefaultRetryTimeout)}, nil
+	return &Client{router: startRouter(nodes, config.RetryTimeout >= 0), overloadSlots: semaphore.NewWeighted(maxOverloadRetries), retryTimeout: cmp.Or(config.RetryTimeout, DefaultRetryTimeout)}, nil
 }
 
 // Close ends the calls in progress and closes the connections.
@@ -77,11 +81,11 @@ func (c *Client) Connect(ctx context.Context) error {
 	return err
 }
 
-// Status returns the status of the node in use: the leader, if it is reachable.
+// Status returns the status of the node in use: the leader, unless it is unreachable or has too many clients.
 func (c *Client) Status(ctx context.Context) (api.Status, error) {
 	reply := &pb.Status{}
 	err := c.invoke(ctx, readCall, pb.Store_GetStatus_FullMethodName, &pb.StatusRequest{}, reply)
-	return wire.FromMessage[api.Status](reply), err
+	return protoconv.FromMessage[api.Status](reply), err
 }
 
 // Init implements api.Admin.
@@ -91,7 +95,7 @@ func (c *Client) Init(ctx context.Context) error {
 
 // AddMember implements api.Admin.
 func (c *Client) AddMember(ctx context.Context, member api.Member) error {
-	return c.invoke(ctx, singleWrite, pb.Admin_AddMember_FullMethodName, wire.ToMessage(member, &pb.Member{}), &pb.AdminResponse{})
+	return c.invoke(ctx, singleWrite, pb.Admin_AddMember_FullMethodName, protoconv.ToMessage(member, &pb.Member{}), &pb.AdminResponse{})
 }
 
 // RemoveMember implements api.Admin.

@@ -41,10 +41,15 @@ func TestHTTPEndpointIsNotDialedAgainWhileItsNodeIsReady(t *testing.T) {
 	t.Parallel()
 	realm := startFakeRealm(t, "site", nil)
 	follower := realm.nodes[1]
-	waitForNode(t, openClient(t, client.Config{Endpoints: []string{realm.members[1].HTTPAddress}, DisableDiscovery: true}), "node-1")
+	connection := openClient(t, client.Config{Endpoints: []string{realm.members[1].HTTPAddress}, DisableDiscovery: true, RetryTimeout: -1})
+	waitForNode(t, connection, "node-1")
 	countConnectionsAfterProbes := func() int64 {
-		expectedCount := follower.statusCount.Load() + 2
-		require.Eventually(t, func() bool { return follower.statusCount.Load() >= expectedCount }, time.Minute, 10*time.Millisecond)
+		expectedCount := follower.statusCallCount.Load() + 2
+		require.Eventually(t, func() bool {
+			// The node refuses this read, which causes a probe.
+			_, _ = connection.ReadEvents(t.Context(), api.ReadEventsRequest{})
+			return follower.statusCallCount.Load() >= expectedCount
+		}, time.Minute, 10*time.Millisecond)
 		return follower.httpConnectionCount.Load()
 	}
 	initialCount := countConnectionsAfterProbes()
@@ -99,7 +104,7 @@ func TestConcurrentAppendsGetTheirOwnResultsAcrossLeaderChangesAndResets(t *test
 	for term := range 4 {
 		state := []linkproxy.State{linkproxy.StateUp, linkproxy.StateCut}[term%2]
 		require.NoError(t, realm.nodes[term%3].link.SetState(state))
-		waitForNode(t, connection, realm.members[realm.term.Add(1)%3].Name)
+		waitForNode(t, connection, realm.advanceTerm())
 		require.NoError(t, realm.nodes[term%3].link.SetState(linkproxy.StateUp))
 	}
 	isStopped.Store(true)

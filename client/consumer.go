@@ -5,49 +5,50 @@ import (
 	"encoding/json"
 	"iter"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/consumergroup"
 )
 
 const (
-	cursorEventType = "ConsumerCursorSaved"
+	cursorEventType = consumergroup.CursorEventType
 	// cursorSaveInterval bounds the rate of a consumer's cursor events.
 	cursorSaveInterval = time.Second
 )
 
-// processedEvent identifies the event at a cursor. After a restore or the
-// resolution of a fork, the same cursor can belong to another event.
+// processedEvent identifies an acknowledged event.
 type processedEvent struct {
 	Cursor    api.Cursor `json:"cursor"`
 	EventTime time.Time  `json:"event_time"`
+	history   api.HistoryID
+	position  api.Position
 }
 
 // savedCursor is the data of a cursor event. A cursor has a meaning only with its selection.
 // With Cursor 0, the event records only Since.
 type savedCursor struct {
 	processedEvent
-	Realm        string   `json:"realm,omitempty"`
-	StreamPrefix string   `json:"stream_prefix,omitempty"`
-	Types        []string `json:"types,omitempty"`
+	Token        api.Token `json:"token,omitempty"`
+	Realm        string    `json:"realm,omitempty"`
+	StreamPrefix string    `json:"stream_prefix,omitempty"`
+	Origins      []string  `json:"origins,omitempty"`
+	Types        []string  `json:"types,omitempty"`
 	// Since is the earliest of the runs without a cursor. A later one, as from a relative time, would skip the events in between.
 	Since time.Time `json:"since,omitzero"`
 }
 
 func (s savedCursor) hasSameSelection(other savedCursor) bool {
-	return s.Realm == other.Realm && s.StreamPrefix == other.StreamPrefix && slices.Equal(s.Types, other.Types)
+	return s.Realm == other.Realm && s.StreamPrefix == other.StreamPrefix && slices.Equal(s.Origins, other.Origins) && slices.Equal(s.Types, other.Types)
 }
 
 // Consumer is a replay that resumes where it stopped. Its cursor is saved in the
 // stream REALM/consumer/NAME of the connected realm, at most once a second and
 // at Close, so after a crash the last events are delivered again.
 //
-// Cursor events, of any consumer, are not delivered. Otherwise each save would
+// Cursor events, of any consumer or group, are not delivered. Otherwise each save would
 // cause another one.
 //
 // A save is conditional on the stream's version, which stops one of two processes
@@ -58,6 +59,7 @@ type Consumer struct {
 	stream  string
 	request api.ReadEventsRequest
 
+	tracker      tokenTracker
 	acknowledged atomic.Pointer[processedEvent]
 	changed      notify.Broadcaster
 	// saving is canceled by Close, or with the error that ends the saves.
@@ -69,6 +71,8 @@ type Consumer struct {
 	saved savedCursor
 	// version is the one that the next save expects, and loadedVersion the one that OpenConsumer read.
 	version, loadedVersion api.Version
+	// history is the one in which version is valid.
+	history api.HistoryID
 	// pending is the save whose outcome is not known yet.
 	pending *pendingSave
 }
@@ -78,9 +82,17 @@ type pendingSave struct {
 	value   savedCursor
 }
 
+func newPendingSave(value savedCursor) pendingSave {
+	return pendingSave{eventID: api.NewID(), value: value}
+}
+
 // OpenConsumer loads the cursor of the consumer name. A consumer without a cursor starts at request.After
 // and at the earliest nonzero Filter.Since of its selection, which it saves. One with a cursor ignores both. It requires
-// the same Realm, StreamPrefix and Types as before, and that its last event is still at its cursor.
+// the same Realm, Origins, StreamPrefix and Types as before, and that no event that it has processed is lost.
+//
+// A restore of the connected realm also restores the cursor. The consumer
+// then gets api.CodeFailedPrecondition, until it is opened once with the new history as request.History.
+// So does one without a save, because the restore may have lost them all. For a new name, api.CurrentHistory suffices.
 func OpenConsumer(ctx context.Context, store api.Store, name string, request api.ReadEventsRequest) (*Consumer, error) {
 	if name == "" || request.Backward {
 		return nil, api.Errorf(api.CodeInvalidArgument, "a consumer needs a name and reads forward")
@@ -97,49 +109,84 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 		saved: savedCursor{
 			processedEvent: processedEvent{Cursor: request.After}, Realm: request.Realm, Since: request.Filter.Since,
 			StreamPrefix: request.Filter.StreamPrefix, Types: slices.Sorted(slices.Values(request.Filter.Types)),
+			Origins: slices.Sorted(slices.Values(request.Filter.Origins)),
 		},
 		saverStopped: make(chan struct{}),
 	}
-	if err := c.loadCursor(ctx); err != nil {
+	// A late save of a predecessor can precede each save that loadCursor makes.
+	for err = c.loadCursor(ctx); api.CodeOf(err) == api.CodeWrongExpectedVersion; {
+		err = c.loadCursor(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
-	c.request.After, c.request.Filter.Since = c.saved.Cursor, c.saved.Since
+	c.request.Filter.Since = c.saved.Since
+	if err := c.loadStartToken(ctx); err != nil {
+		return nil, err
+	}
 	c.acknowledged.Store(&processedEvent{})
 	c.saving, c.stopSaving = context.WithCancelCause(context.WithoutCancel(ctx))
 	go c.saveContinuously()
 	return c, nil
 }
 
-// readLastSave returns the version api.NoStream if there is none.
-func (c *Consumer) readLastSave(ctx context.Context) (stored savedCursor, version api.Version, err error) {
-	page, err := c.store.ReadStream(ctx, api.ReadStreamRequest{Stream: c.stream, Backward: true, Limit: 1})
-	if api.CodeOf(err) == api.CodeNotFound {
-		return stored, api.NoStream, nil
-	}
-	if err != nil {
-		return stored, 0, err
-	}
-	if last := page.Events[0]; last.Type != cursorEventType || json.Unmarshal(last.Data, &stored) != nil {
-		return stored, 0, api.Errorf(api.CodeFailedPrecondition, "version %d of stream %q is not a valid %s event", last.Version, c.stream, cursorEventType)
-	}
-	return stored, page.LastVersion, nil
+// lastSave is the last event of a consumer's stream.
+type lastSave struct {
+	value savedCursor
+	// version is api.NoStream if there is none.
+	version  api.Version
+	position api.Position
+	// writtenIn is the history of the event, and latest that of its realm now.
+	writtenIn, latest api.HistoryID
 }
 
+func (c *Consumer) readLastSave(ctx context.Context) (lastSave, error) {
+	page, err := c.store.ReadStream(ctx, api.ReadStreamRequest{Stream: c.stream, Backward: true, Limit: 1})
+	if api.CodeOf(err) == api.CodeNotFound {
+		return lastSave{version: api.NoStream}, nil
+	}
+	if err != nil {
+		return lastSave{}, err
+	}
+	event := page.Events[0]
+	last := lastSave{version: event.Version, position: event.Position, writtenIn: event.History, latest: page.History}
+	if event.Type != cursorEventType || json.Unmarshal(event.Data, &last.value) != nil {
+		return last, api.Errorf(api.CodeFailedPrecondition, "version %d of stream %q is not a valid %s event", event.Version, c.stream, cursorEventType)
+	}
+	return last, nil
+}
+
+// loadCursor moves the start of c.request to the saved cursor, if there is one.
 func (c *Consumer) loadCursor(ctx context.Context) error {
-	stored, version, err := c.readLastSave(ctx)
+	last, err := c.readLastSave(ctx)
 	if err != nil {
 		return err
 	}
-	c.version, c.loadedVersion = version, version
+	stored := last.value
+	if stored.Cursor > 0 && !stored.hasSameSelection(c.saved) {
+		return api.Errorf(api.CodeFailedPrecondition, "the cursor in %q is for realm %q, origins %q, stream prefix %q and types %q; select the same events or use another consumer name",
+			c.stream, stored.Realm, stored.Origins, stored.StreamPrefix, stored.Types)
+	}
+	c.version, c.history = last.version, last.latest
+	if last.version == api.NoStream {
+		stored = c.buildInitialSave()
+		err = c.checkLostSaves(ctx)
+	} else {
+		err = c.checkRestore(ctx, last)
+	}
+	if err != nil {
+		return err
+	}
+	c.loadedVersion = c.version
 	if stored.Cursor == 0 {
 		return c.establishSince(ctx, stored)
 	}
-	if !stored.hasSameSelection(c.saved) {
-		return api.Errorf(api.CodeFailedPrecondition, "the cursor in %q is for realm %q, stream prefix %q and types %q; select the same events or use another consumer name",
-			c.stream, stored.Realm, stored.StreamPrefix, stored.Types)
-	}
 	c.saved = stored
-	return c.verifyHistory(ctx)
+	c.request.After, c.request.History, c.request.Token = stored.Cursor, 0, stored.Token
+	if stored.Token == "" {
+		return c.verifyBareCursor(ctx)
+	}
+	return nil
 }
 
 // establishSince loads or saves the Since of a consumer without a cursor, because a run can end before
@@ -153,40 +200,14 @@ func (c *Consumer) establishSince(ctx context.Context, stored savedCursor) error
 	if c.saved.Since.IsZero() {
 		return nil
 	}
-	save := pendingSave{eventID: uuid.NewString(), value: c.saved}
-	save.value.Cursor = 0
-	err := c.appendSave(ctx, save)
-	if api.CodeOf(err) == api.CodeWrongExpectedVersion {
-		return c.loadCursor(ctx)
-	}
-	return err
+	return c.appendSave(ctx, newPendingSave(c.buildInitialSave()))
 }
 
-// verifyHistory finds the generation in which the saved cursor is valid. A saved generation
-// would not do: a restore of the connected realm assigns merged cursors and generations anew.
-// It compares commit times, because a writer that repeats its appends reuses event IDs.
-func (c *Consumer) verifyHistory(ctx context.Context) error {
-	request := api.ReadEventsRequest{
-		Realm: c.saved.Realm, After: max(c.saved.Cursor, 1) - 1, Limit: 1, FoundingID: new(api.CurrentFounding),
-		Filter: api.Filter{StreamPrefix: c.saved.StreamPrefix, Types: c.saved.Types},
-	}
-	for page, err := range api.ReplayPages(ctx, c.store, request) {
-		if api.CodeOf(err) == api.CodeFailedPrecondition {
-			break
-		} else if err != nil {
-			return err
-		}
-		if len(page.Events) == 0 {
-			continue
-		}
-		if event := page.Events[0]; event.Cursor != c.saved.Cursor || !event.Time.Equal(c.saved.EventTime) {
-			break
-		}
-		c.request.Generation, c.request.FoundingID = new(page.Generation), new(page.FoundingID)
-		return nil
-	}
-	return api.Errorf(api.CodeFailedPrecondition, "cursor %d in %q belongs to another history, which a restore or `realmlog fork resolve` has replaced; "+
-		"start a consumer with another name before the point of the fork", c.saved.Cursor, c.stream)
+// buildInitialSave returns the selection and Since of the consumer, without a cursor.
+func (c *Consumer) buildInitialSave() savedCursor {
+	initial := c.saved
+	initial.Cursor = 0
+	return initial
 }
 
 // ReadPages is api.ReplayPages from the cursor that OpenConsumer loaded. It also
@@ -200,7 +221,10 @@ func (c *Consumer) ReadPages(ctx context.Context) iter.Seq2[api.EventPage, error
 			if err != nil && c.saving.Err() != nil {
 				err = context.Cause(c.saving)
 			}
-			page.Events = slices.DeleteFunc(page.Events, isCursorEvent)
+			page.Events = slices.DeleteFunc(page.Events, func(event api.Event) bool { return consumergroup.IsProgressEvent(&event) })
+			if err == nil {
+				c.tracker.addPage(&page)
+			}
 			if !yield(page, err) {
 				return
 			}
@@ -208,14 +232,9 @@ func (c *Consumer) ReadPages(ctx context.Context) iter.Seq2[api.EventPage, error
 	}
 }
 
-func isCursorEvent(event api.Event) bool {
-	_, name := api.SplitStream(event.Stream)
-	return event.Type == cursorEventType && strings.HasPrefix(name, api.ConsumerStreamPrefix)
-}
-
 // Acknowledge records that event, and every event before it, has been processed. It does not block.
 func (c *Consumer) Acknowledge(event api.Event) {
-	c.acknowledged.Store(&processedEvent{Cursor: event.Cursor, EventTime: event.Time})
+	c.acknowledged.Store(&processedEvent{Cursor: event.Cursor, EventTime: event.Time, history: event.History, position: event.Position})
 	c.changed.Broadcast()
 }
 
@@ -252,12 +271,14 @@ func (c *Consumer) saveContinuously() {
 // saveCursor repeats a failed save unchanged, because it may have committed.
 func (c *Consumer) saveCursor(ctx context.Context) error {
 	if c.pending == nil {
-		c.pending = &pendingSave{eventID: uuid.NewString(), value: c.saved}
+		c.pending = new(newPendingSave(c.saved))
 		c.pending.value.processedEvent = *c.acknowledged.Load()
+		c.pending.value.Token = c.tracker.encodeThrough(&c.pending.value.processedEvent)
 	}
 	err := c.appendSave(ctx, *c.pending)
 	for api.CodeOf(err) == api.CodeWrongExpectedVersion {
-		if err = c.skipLateSave(ctx); err == nil {
+		err = c.skipLateSave(ctx)
+		if err == nil {
 			err = c.appendSave(ctx, *c.pending)
 		}
 	}
@@ -273,11 +294,11 @@ func (c *Consumer) appendSave(ctx context.Context, save pendingSave) error {
 		return err
 	}
 	results, err := c.store.Append(ctx, api.StreamAppend{
-		Stream: c.stream, ExpectedVersion: c.version,
+		Stream: c.stream, ExpectedVersion: c.version, ExpectedHistory: c.history,
 		Events: []api.NewEvent{{ID: save.eventID, Type: cursorEventType, Data: data}},
 	})
 	if err == nil {
-		c.version = results[0].LastVersion
+		c.version, c.history = results[0].LastVersion, results[0].History
 	}
 	return err
 }
@@ -286,10 +307,11 @@ func (c *Consumer) appendSave(ctx context.Context, save pendingSave) error {
 // provided that this consumer delivers every event that follows its cursor.
 func (c *Consumer) skipLateSave(ctx context.Context) error {
 	if c.version == c.loadedVersion {
-		late, version, err := c.readLastSave(ctx)
+		last, err := c.readLastSave(ctx)
 		if err != nil {
 			return err
 		}
+		late, version := last.value, last.version
 		if version == c.version+1 && late.hasSameSelection(c.saved) && late.Cursor >= c.saved.Cursor && !late.Since.Before(c.saved.Since) {
 			c.version = version
 			return nil

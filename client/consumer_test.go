@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -200,5 +201,45 @@ func TestConsumerDoesNotOverwriteAnEarlierSince(t *testing.T) {
 		narrower.acknowledgeNext()
 		require.Equal(t, []string{"a", "b"}, f.openConsumer(earlier).eventIDs)
 		require.ErrorContains(t, narrower.Close(), "another process")
+	})
+}
+
+// restoredStore reports version 0 of each stream as an event of an earlier history.
+type restoredStore struct{ api.Store }
+
+func (s restoredStore) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	page, err := s.Store.ReadStream(ctx, request)
+	if err == nil && page.Events[0].Version == 0 {
+		page.Events[0].History++
+	}
+	return page, err
+}
+
+func TestConfirmationOfARestoreSucceedsAfterALateSaveOfAnEarlierAttempt(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		f.appendReadings("a", "b")
+		original := f.openConsumer(selectReadings())
+		original.acknowledgeNext()
+		require.NoError(t, original.Close())
+		request := selectReadings()
+		page, err := f.store.ReadEvents(t.Context(), request)
+		require.NoError(t, err)
+		request.History = page.History
+
+		f.store.Intercept(func(_ []api.StreamAppend, commitLateSave func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+			f.store.Intercept(func(_ []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+				f.store.Intercept(nil)
+				_, err := commitLateSave()
+				require.NoError(t, err)
+				return commit()
+			})
+			return nil, api.Errorf(api.CodeOutcomeUnknown, "injected timeout")
+		})
+		_, err = client.OpenConsumer(t.Context(), restoredStore{f.store}, "warehouse", request)
+		require.Equal(t, api.CodeOutcomeUnknown, api.CodeOf(err))
+		confirmed, err := client.OpenConsumer(t.Context(), restoredStore{f.store}, "warehouse", request)
+		require.NoError(t, err)
+		require.NoError(t, confirmed.Close())
+		require.Equal(t, []string{"b"}, f.openConsumer(selectReadings()).eventIDs)
 	})
 }

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 // dialer has the security settings of a client's connections.
@@ -110,7 +110,7 @@ func (d dialer) fetchHTTPStatus(ctx context.Context, address string) (api.Status
 		api.Status
 		Error *api.Error `json:"error"`
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, wire.MaxResponseBytes)).Decode(&body); err != nil {
+	if err := json.NewDecoder(io.LimitReader(response.Body, protoconv.MaxResponseBytes)).Decode(&body); err != nil {
 		return api.Status{}, err
 	}
 	if body.Error != nil && (body.Error.Code == api.CodeUnauthenticated || body.Error.Code == api.CodePermissionDenied) {

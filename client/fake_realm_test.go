@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
@@ -31,30 +34,40 @@ type fakeRealm struct {
 	// term also selects the leader: the node with index term modulo 3.
 	term   atomic.Uint64
 	script appendScript
+	// termChanged is notified by advanceTerm.
+	termChanged notify.Broadcaster
+}
+
+// advanceTerm returns the name of the new leader.
+func (r *fakeRealm) advanceTerm() string {
+	defer r.termChanged.Broadcast()
+	return r.members[r.term.Add(1)%3].Name
 }
 
 type fakeNode struct {
-	httpConnectionCount, statusCount atomic.Int64
-	hasMirror                        atomic.Bool
+	httpConnectionCount, statusCallCount atomic.Int64
+	hasMirror                            atomic.Bool
 
 	service.Backend
-	realm *fakeRealm
-	index int
-	link  *linkproxy.Link
+	realm  *fakeRealm
+	index  int
+	link   *linkproxy.Link
+	budget *budget.Budget
 }
 
 func startFakeRealm(t *testing.T, name string, script appendScript) *fakeRealm {
 	realm := &fakeRealm{name: name, script: script}
 	for index := range 3 {
-		node := &fakeNode{realm: realm, index: index, link: linkproxy.New()}
-		t.Cleanup(node.link.Close)
+		node := &fakeNode{realm: realm, index: index, link: linkproxy.New(), budget: budget.New(budget.DefaultCapacity)}
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		address, err := node.link.AddRoute("", listener.Addr().String())
 		require.NoError(t, err)
-		server := grpcapi.NewServer(grpcapi.Config{Backend: node})
-		go func() { _ = server.Serve(listener) }()
+		server := grpcapi.NewServer(grpcapi.Config{Backend: node, StatusChanged: realm.termChanged.Changed})
+		go func() { _ = server.Serve(node.budget.WrapListener(listener, 100)) }()
 		t.Cleanup(server.Stop)
+		// This runs first, because Stop waits for a handshake that the link has blocked.
+		t.Cleanup(node.link.Close)
 		httpServer := httptest.NewUnstartedServer(httpapi.NewHandler(httpapi.Config{Backend: node}))
 		httpServer.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
 			node.httpConnectionCount.Add(1)
@@ -70,8 +83,10 @@ func startFakeRealm(t *testing.T, name string, script appendScript) *fakeRealm {
 
 func (n *fakeNode) Status(ctx context.Context) (api.Status, error) { return n.BriefStatus(ctx) }
 
-func (n *fakeNode) BriefStatus(context.Context) (api.Status, error) {
-	n.statusCount.Add(1)
+func (n *fakeNode) BriefStatus(ctx context.Context) (api.Status, error) {
+	if _, isCall := grpc.Method(ctx); isCall {
+		n.statusCallCount.Add(1)
+	}
 	term, members := n.realm.term.Load(), n.realm.members
 	status := api.Status{Realm: n.realm.name, Node: members[n.index].Name, State: api.StateFollower, Leader: members[term%3].Name, Term: term, Ready: true, Members: members}
 	if status.Node == status.Leader {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 const restoreChunkBytes = 256 << 10
@@ -41,7 +41,7 @@ func (c *Client) Verify(ctx context.Context) (report api.VerifyReport, err error
 	err = c.runLongCall(ctx, readCall, func(ctx context.Context, maintenance pb.MaintenanceClient) error {
 		reply, err := maintenance.Verify(ctx, &pb.VerifyRequest{})
 		if err == nil {
-			report = wire.FromMessage[api.VerifyReport](reply)
+			report = protoconv.FromMessage[api.VerifyReport](reply)
 		}
 		return err
 	})
@@ -51,7 +51,7 @@ func (c *Client) Verify(ctx context.Context) (report api.VerifyReport, err error
 // Backup implements api.Maintenance. After an error, what output has received is incomplete.
 func (c *Client) Backup(ctx context.Context, request api.BackupRequest, output io.Writer) error {
 	return c.runLongCall(ctx, readCall, func(ctx context.Context, maintenance pb.MaintenanceClient) error {
-		stream, err := maintenance.Backup(ctx, wire.ToMessage(request, &pb.BackupRequest{}))
+		stream, err := maintenance.Backup(ctx, protoconv.ToMessage(request, &pb.BackupRequest{}))
 		if err != nil {
 			return err
 		}
@@ -77,7 +77,11 @@ func (c *Client) CheckRestoreTarget(ctx context.Context) (api.RestoreTarget, err
 // Restore implements api.Maintenance.
 func (c *Client) Restore(ctx context.Context, request api.RestoreRequest, input io.Reader) (incarnation api.Incarnation, err error) {
 	err = c.runLongCall(ctx, singleWrite, func(ctx context.Context, maintenance pb.MaintenanceClient) error {
-		stream, err := maintenance.Restore(ctx)
+		openStream := maintenance.Restore
+		if request.DryRun {
+			openStream = maintenance.PlanRestore
+		}
+		stream, err := openStream(ctx)
 		if err != nil {
 			return err
 		}
@@ -86,7 +90,7 @@ func (c *Client) Restore(ctx context.Context, request api.RestoreRequest, input 
 		}
 		reply, err := stream.CloseAndRecv()
 		if err == nil {
-			incarnation = wire.FromMessage[api.Incarnation](reply)
+			incarnation = protoconv.FromMessage[api.Incarnation](reply)
 		}
 		return err
 	})
@@ -101,7 +105,7 @@ func sendBackup(stream pb.Maintenance_RestoreClient, request api.RestoreRequest,
 		if err != nil && !errors.Is(err, io.EOF) {
 			return wrapLocalError("read", err)
 		}
-		if stream.Send(&pb.RestoreChunk{IncarnationId: request.IncarnationID, Data: buffer[:byteCount]}) != nil || err != nil {
+		if stream.Send(&pb.RestoreChunk{IncarnationId: request.IncarnationID, IgnoreCopies: request.IgnoreCopies, FromArchive: uint64(request.FromArchive), Data: buffer[:byteCount]}) != nil || err != nil {
 			return nil
 		}
 	}
@@ -115,4 +119,9 @@ func (c *Client) FenceMirror(ctx context.Context, request api.FenceRequest) (api
 // ResolveFork implements api.Maintenance.
 func (c *Client) ResolveFork(ctx context.Context, request api.ResolveForkRequest) (api.ForkResolution, error) {
 	return invokeConverted[api.ForkResolution](ctx, c, singleWrite, pb.Maintenance_ResolveFork_FullMethodName, request, &pb.ResolveForkRequest{}, &pb.ForkResolution{})
+}
+
+// RetireRealm implements api.Maintenance.
+func (c *Client) RetireRealm(ctx context.Context, request api.RetireRequest) (api.Retirement, error) {
+	return invokeConverted[api.Retirement](ctx, c, singleWrite, pb.Maintenance_RetireRealm_FullMethodName, request, &pb.RetireRequest{}, &pb.Retirement{})
 }

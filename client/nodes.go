@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 const (
@@ -53,6 +53,11 @@ func (a answer) isLeader() bool { return a.status.State == api.StateLeader }
 
 func (a answer) isReady() bool { return a.status.Ready && a.status.Leader != "" }
 
+// isUsable reports whether there is no reason to look for a better node.
+func (a answer) isUsable() bool {
+	return a.err == nil && !a.isHTTP && (a.isLeader() || a.isReady() && a.status.Detail == "")
+}
+
 // compareAnswers orders nodes by how well they can serve calls.
 func compareAnswers(a, b answer) int {
 	rank := func(condition bool) int {
@@ -92,16 +97,32 @@ func (s *nodeSet) listNodes() (nodes []*node) {
 	return nodes
 }
 
-// confirmLeader reports whether node promptly answers that it is the leader.
-func (s *nodeSet) confirmLeader(ctx context.Context, node *node) bool {
-	ctx, cancel := context.WithTimeout(ctx, minProbeTimeout+2*s.roundTrip)
+// probeNode asks one node for its status, and waits for timeout plus twice the usual round trip.
+func (s *nodeSet) probeNode(ctx context.Context, node *node, timeout time.Duration) answer {
+	ctx, cancel := context.WithTimeout(ctx, timeout+2*s.roundTrip)
 	defer cancel()
-	startedAt := time.Now()
 	answer := node.probe(ctx)
 	if answer.err == nil {
-		s.roundTrip = time.Since(startedAt)
+		answer.err = s.learnFrom(answer)
 	}
-	return answer.isLeader() && s.learnFrom(answer) == nil
+	return answer
+}
+
+// findMember returns the node for the member of status with name, or nil if the client may not use it.
+// An address at which that member has answered precedes the one that it advertises.
+func (s *nodeSet) findMember(status api.Status, name string) *node {
+	for _, known := range s.listNodes() {
+		if known.loadName() == name {
+			return known
+		}
+	}
+	for _, member := range status.Members {
+		if member.Name == name && slices.Contains(slices.Concat(s.endpoints, s.discovered), member.GRPCAddress) {
+			found, _ := s.getNode(member.GRPCAddress)
+			return found
+		}
+	}
+	return nil
 }
 
 // survey probes every node concurrently and returns the best one. It ends when a
@@ -130,7 +151,8 @@ func (s *nodeSet) survey(ctx context.Context, probeTimeout time.Duration) (answe
 			s.closeHTTPEndpoint(next.node)
 			continue
 		}
-		if usable = append(usable, next); len(usable) == 1 {
+		usable = append(usable, next)
+		if len(usable) == 1 {
 			s.roundTrip = time.Since(startedAt)
 			defer time.AfterFunc(probeTimeout+2*s.roundTrip, cancel).Stop()
 		}
@@ -191,13 +213,15 @@ func (s *nodeSet) getNode(address string) (*node, error) {
 
 // learnFrom records the realm and the member addresses in a successful answer.
 func (s *nodeSet) learnFrom(answer answer) error {
-	if s.realm = cmp.Or(s.realm, answer.status.Realm); answer.status.Realm != s.realm {
+	s.realm = cmp.Or(s.realm, answer.status.Realm)
+	if answer.status.Realm != s.realm {
 		err := api.Errorf(api.CodeInvalidArgument, "endpoints must belong to one realm, but %s is in %q and another is in %q", answer.node.address, answer.status.Realm, s.realm)
 		if slices.Contains(s.endpoints, answer.node.address) {
 			s.conflict = err
 		}
 		return err
 	}
+	answer.node.name.Store(answer.status.Node)
 	if answer.isLeader() && !s.disableDiscovery {
 		s.discovered = nil
 	}
@@ -214,7 +238,7 @@ func (s *nodeSet) learnFrom(answer answer) error {
 func explainFailures(failures []answer) error {
 	var reasons []string
 	for _, failure := range failures {
-		if refusal := wire.FromStatusError(failure.err); refusal != nil {
+		if refusal := protoconv.FromStatusError(failure.err); refusal != nil {
 			return refusal
 		}
 		reasons = append(reasons, failure.node.address+": "+status.Convert(failure.err).Message())

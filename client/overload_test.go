@@ -24,7 +24,8 @@ func TestRetriesAfterOverloadAreBoundedAndAllSucceed(t *testing.T) {
 			return
 		}
 		id := appends[0].Events[0].ID
-		if attemptCounts[id]++; attemptCounts[id] == 2 {
+		attemptCounts[id]++
+		if attemptCounts[id] == 2 {
 			retryingCount++
 		}
 		refusalCount++

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"io"
 	"iter"
 
 	"google.golang.org/grpc"
@@ -10,7 +12,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 type pageMessage interface {
@@ -19,18 +21,22 @@ type pageMessage interface {
 }
 
 // pageStream is a server-streaming read. The node sends pages ahead within the flow control
-// window. After a failure another node continues behind the last page, in that page's generation.
+// window. After a failure another node continues behind the last page, in that page's history.
 type pageStream[Request, Page any, Message pageMessage] struct {
 	open       func(context.Context, pb.StoreClient, Request) (grpc.ClientStream, error)
+	prepare    func(context.Context, *Request) error
 	newMessage func() Message
 	convert    func(Message) Page
 	advance    func(*Request, Page) (hasMore bool)
+	// mayEndEarly is true if the node may end the call without an error before the last page.
+	mayEndEarly bool
 }
 
 func (p pageStream[Request, Page, Message]) readPages(ctx context.Context, c *Client, request Request) iter.Seq2[Page, error] {
 	return prefetchItems(ctx, func(ctx context.Context) iter.Seq2[Page, error] {
 		return func(yield func(Page, error) bool) {
 			if err := p.deliverWithRetries(ctx, c, request, func(page Page) bool { return yield(page, nil) }); err != nil {
+				c.histories.recordError(err)
 				var noPage Page
 				yield(noPage, err)
 			}
@@ -39,6 +45,9 @@ func (p pageStream[Request, Page, Message]) readPages(ctx context.Context, c *Cl
 }
 
 func (p pageStream[Request, Page, Message]) deliverWithRetries(ctx context.Context, c *Client, request Request, deliver func(Page) bool) error {
+	if err := p.prepare(ctx, &request); err != nil {
+		return err
+	}
 	retry := retrier{client: c, kind: readCall}
 	for {
 		session, err := retry.acquireSession(ctx)
@@ -65,11 +74,14 @@ func (p pageStream[Request, Page, Message]) deliverPages(ctx context.Context, s 
 	defer cancel()
 	message := p.newMessage()
 	// Receiving, decoding and consuming pages are three pipeline stages.
-	for encoded, err := range prefetchItems(ctx, func(ctx context.Context) iter.Seq2[wire.Encoded, error] { return p.receivePages(ctx, s, request) }) {
+	for encoded, err := range prefetchItems(ctx, func(ctx context.Context) iter.Seq2[protoconv.Encoded, error] { return p.receivePages(ctx, s, request) }) {
+		if p.mayEndEarly && errors.Is(err, io.EOF) {
+			break
+		}
 		if message.ResetVT(); err == nil {
 			err = message.UnmarshalVTUnsafe(encoded)
 		}
-		if status.Code(err) == codes.ResourceExhausted && wire.FromStatusError(err) == nil {
+		if status.Code(err) == codes.ResourceExhausted && protoconv.FromStatusError(err) == nil {
 			// gRPC itself has refused the size of the request.
 			return api.Errorf(api.CodeTooLarge, "%s", status.Convert(err).Message())
 		}
@@ -84,12 +96,13 @@ func (p pageStream[Request, Page, Message]) deliverPages(ctx context.Context, s 
 }
 
 // receivePages always ends with an error.
-func (p pageStream[Request, Page, Message]) receivePages(ctx context.Context, s *session, request Request) iter.Seq2[wire.Encoded, error] {
-	return func(yield func(wire.Encoded, error) bool) {
+func (p pageStream[Request, Page, Message]) receivePages(ctx context.Context, s *session, request Request) iter.Seq2[protoconv.Encoded, error] {
+	return func(yield func(protoconv.Encoded, error) bool) {
 		stream, err := p.open(ctx, pb.NewStoreClient(s.node.connection), request)
 		for err == nil {
-			var encoded wire.Encoded
-			if err = stream.RecvMsg(&encoded); err == nil && !yield(encoded, nil) {
+			var encoded protoconv.Encoded
+			err = stream.RecvMsg(&encoded)
+			if err == nil && !yield(encoded, nil) {
 				return
 			}
 		}

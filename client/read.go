@@ -8,55 +8,88 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
-// ReadStream implements api.Store. The events of a page share one allocation,
-// so clone a string or payload that is kept for long.
+// ReadStream implements api.Store. The events of a page share one allocation, so clone a string or
+// payload that is kept for long. Unless it is stale, a read includes this client's forwarded appends.
 func (c *Client) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
 	reply := &pb.StreamPage{}
-	if err := c.invoke(ctx, readCall, pb.Store_ReadStream_FullMethodName, wire.ToReadStreamRequest(request), reply); err != nil {
+	err := c.prepareStreamRead(ctx, &request)
+	if err == nil {
+		err = c.invoke(ctx, readCall, pb.Store_ReadStream_FullMethodName, protoconv.ToReadStreamRequest(request), reply)
+	}
+	if err != nil {
+		c.histories.recordError(err)
 		return api.StreamPage{LastVersion: api.NoStream}, err
 	}
-	return wire.FromStreamPage(reply), nil
+	return c.takeStreamPage(request.Stream, reply), nil
+}
+
+func (c *Client) prepareStreamRead(ctx context.Context, request *api.ReadStreamRequest) error {
+	c.histories.completeRead(request)
+	if request.Stale || request.Wait && !request.Backward {
+		return nil
+	}
+	return c.awaitOwnAppends(ctx, request.Stream, true)
+}
+
+func (c *Client) takeStreamPage(stream string, message *pb.StreamPage) api.StreamPage {
+	c.histories.recordStream(stream, api.HistoryID(message.History))
+	return protoconv.FromStreamPage(message)
 }
 
 // ReadEvents implements api.Store. Memory is shared as in ReadStream.
 // api.ReplayPages is faster than repeated calls.
 func (c *Client) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
 	reply := &pb.EventPage{}
-	if err := c.invoke(ctx, readCall, pb.Store_ReadEvents_FullMethodName, wire.ToReadEventsRequest(request), reply); err != nil {
+	err := c.prepareReplay(ctx, &request)
+	if err == nil {
+		err = c.invoke(ctx, readCall, pb.Store_ReadEvents_FullMethodName, protoconv.ToReadEventsRequest(request), reply)
+	}
+	if err != nil {
+		c.histories.recordError(err)
 		return api.EventPage{}, err
 	}
-	return wire.FromEventPage(reply), nil
+	page := convertEventPage(reply, &request.Filter)
+	c.histories.recordEvents(page.Events)
+	return page, nil
+}
+
+func (c *Client) prepareReplay(ctx context.Context, request *api.ReadEventsRequest) error {
+	if request.Stale || request.Wait && !request.Backward {
+		return nil
+	}
+	prefix := request.Filter.LiteralPrefix()
+	if request.Realm != "" && len(prefix) <= len(request.Realm) {
+		prefix = request.Realm + "/"
+	}
+	return c.awaitOwnAppends(ctx, prefix, false)
 }
 
 // ListStreams implements api.Store.
 func (c *Client) ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error) {
+	if !request.Stale {
+		if err := c.awaitOwnAppends(ctx, request.Prefix, false); err != nil {
+			return api.StreamList{}, err
+		}
+	}
 	message := &pb.ListStreamsRequest{Prefix: request.Prefix, After: request.After, Limit: int64(request.Limit), Stale: request.Stale}
 	reply := &pb.StreamList{}
 	err := c.invoke(ctx, readCall, pb.Store_ListStreams_FullMethodName, message, reply)
-	return wire.FromStreamList(reply), err
-}
-
-// StreamEvents implements api.PageStreamer.
-func (c *Client) StreamEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.EventPage, error] {
-	return pageStream[api.ReadEventsRequest, api.EventPage, *pb.EventPage]{
-		open: func(ctx context.Context, store pb.StoreClient, request api.ReadEventsRequest) (grpc.ClientStream, error) {
-			return store.SubscribeEvents(ctx, wire.ToReadEventsRequest(request))
-		},
-		newMessage: func() *pb.EventPage { return new(pb.EventPage) },
-		convert:    wire.FromEventPage, advance: (*api.ReadEventsRequest).Advance,
-	}.readPages(ctx, c, request)
+	list := protoconv.FromStreamList(reply)
+	c.histories.recordList(list.Streams)
+	return list, err
 }
 
 // StreamVersions implements api.PageStreamer.
 func (c *Client) StreamVersions(ctx context.Context, request api.ReadStreamRequest) iter.Seq2[api.StreamPage, error] {
 	return pageStream[api.ReadStreamRequest, api.StreamPage, *pb.StreamPage]{
 		open: func(ctx context.Context, store pb.StoreClient, request api.ReadStreamRequest) (grpc.ClientStream, error) {
-			return store.SubscribeStream(ctx, wire.ToReadStreamRequest(request))
+			return store.SubscribeStream(ctx, protoconv.ToReadStreamRequest(request))
 		},
 		newMessage: func() *pb.StreamPage { return new(pb.StreamPage) },
-		convert:    wire.FromStreamPage, advance: (*api.ReadStreamRequest).Advance,
+		convert:    func(message *pb.StreamPage) api.StreamPage { return c.takeStreamPage(request.Stream, message) },
+		prepare:    c.prepareStreamRead, advance: (*api.ReadStreamRequest).Advance,
 	}.readPages(ctx, c, request)
 }

@@ -20,7 +20,7 @@ type fallbackNodes struct {
 }
 
 // openSession returns a session on a random node that answers, other than refusing, or nil if that
-// node is not usable. The router does not monitor the node, so the session ends after maxSilence.
+// node is not usable. The router does not monitor the node, so the session ends after maxIdleTime.
 func (f *fallbackNodes) openSession(ctx context.Context, refusing *node) *session {
 	for _, index := range rand.Perm(len(f.nodes)) {
 		if f.nodes[index] == refusing {
@@ -36,7 +36,7 @@ func (f *fallbackNodes) openSession(ctx context.Context, refusing *node) *sessio
 			return nil
 		}
 		opened := newSession(ctx, answer.node)
-		time.AfterFunc(maxSilence, opened.cancel)
+		time.AfterFunc(maxIdleTime, opened.cancel)
 		return opened
 	}
 	return nil

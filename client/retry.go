@@ -11,7 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 // Bounds of the jittered exponential backoff between attempts.
@@ -61,7 +62,8 @@ func (r *retrier) acquireSession(ctx context.Context) (*session, error) {
 	if r.refusingNode != nil {
 		fallback = r.client.router.fallbacks.Load().openSession(ctx, r.refusingNode)
 	}
-	if r.usesFallback = fallback != nil; r.usesFallback {
+	r.usesFallback = fallback != nil
+	if r.usesFallback {
 		return fallback, nil
 	}
 	return r.client.router.acquireSession(ctx)
@@ -94,11 +96,17 @@ func (r *retrier) awaitRetry(ctx context.Context, failed *session, err error) bo
 	if r.kind == readCall && api.CodeOf(err) == api.CodeUnavailable && failed.isLive() && failed.node.isReady.Load() {
 		r.refusingNode = failed.node
 	}
+	if code := api.CodeOf(err); failed.isLive() && (code == api.CodeUnavailable || code == api.CodeDiskFull) && ctx.Err() == nil {
+		notify.Signal(r.client.router.refusals)
+	}
 	if r.failedAt.IsZero() {
 		r.failedAt = time.Now()
 	}
 	// The end of a fallback session also interrupts a healthy waiting read, so the router's node has the last attempt.
 	if time.Since(r.failedAt) >= r.selectTimeout(err) && (!r.usesFallback || failed.isLive()) {
+		return false
+	}
+	if ctx.Err() != nil {
 		return false
 	}
 	r.delay = min(max(2*r.delay, minRetryDelay), maxRetryDelay)
@@ -129,10 +137,17 @@ func (r *retrier) finish(ctx context.Context, err error) error {
 		err = api.Errorf(api.CodeOutcomeUnknown, "an earlier attempt may have taken effect; the last one returned %v", err)
 	}
 	if ctx.Err() != nil && !errors.Is(err, ctx.Err()) {
-		return fmt.Errorf("%w (%w)", err, ctx.Err())
+		return &interruptedError{err, ctx.Err()}
 	}
 	return err
 }
+
+// interruptedError has the error of the last attempt and that of the context. It is formatted
+// only on demand, because under overload most calls end with one.
+type interruptedError [2]error
+
+func (e *interruptedError) Error() string   { return fmt.Sprintf("%v (%v)", e[0], e[1]) }
+func (e *interruptedError) Unwrap() []error { return e[:] }
 
 // invoke makes a unary call with retries.
 func (c *Client) invoke(ctx context.Context, kind callKind, method string, request, reply proto.Message) error {
@@ -145,10 +160,11 @@ func (c *Client) invoke(ctx context.Context, kind callKind, method string, reque
 		session, err := retry.acquireSession(ctx)
 		if err == nil {
 			startedAt := time.Now()
-			if err = session.invoke(ctx, kind, method, encoded, reply); err == nil {
+			err = session.invoke(ctx, kind, method, encoded, reply)
+			if err == nil {
 				return nil
 			}
-			if kind == readCall && time.Since(startedAt) > maxSilence+2*idleProbeInterval {
+			if kind == readCall && time.Since(startedAt) > maxIdleTime+2*idleProbeInterval {
 				// Only a healthy node holds a call this long: a waiting read. This failure is a new one.
 				retry.failedAt = time.Time{}
 			}
@@ -160,14 +176,14 @@ func (c *Client) invoke(ctx context.Context, kind callKind, method string, reque
 }
 
 // encodeRequest refuses what gRPC would report like a transport failure.
-func encodeRequest(method string, request proto.Message) (wire.Encoded, error) {
+func encodeRequest(method string, request proto.Message) (protoconv.Encoded, error) {
 	encoded, err := proto.Marshal(request)
 	if err != nil {
 		return nil, api.AsError(err, api.CodeInvalidArgument)
 	}
-	maxBytes := wire.MaxSmallRequestBytes
-	if wire.IsLargeUnaryMethod(method) {
-		maxBytes = wire.MaxRequestBytes
+	maxBytes := protoconv.MaxSmallRequestBytes
+	if protoconv.IsLargeUnaryMethod(method) {
+		maxBytes = protoconv.MaxRequestBytes
 	}
 	if len(encoded) > maxBytes {
 		return nil, api.Errorf(api.CodeTooLarge, "the request has %d bytes; the limit is %d", len(encoded), maxBytes)
@@ -178,6 +194,6 @@ func encodeRequest(method string, request proto.Message) (wire.Encoded, error) {
 // invokeConverted is invoke for api types. The parameters message and reply are
 // empty messages for request and Response.
 func invokeConverted[Response any](ctx context.Context, c *Client, kind callKind, method string, request any, message, reply proto.Message) (Response, error) {
-	err := c.invoke(ctx, kind, method, wire.ToMessage(request, message), reply)
-	return wire.FromMessage[Response](reply), err
+	err := c.invoke(ctx, kind, method, protoconv.ToMessage(request, message), reply)
+	return protoconv.FromMessage[Response](reply), err
 }

@@ -7,35 +7,31 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 )
 
 const (
-	// activeProbeInterval and idleProbeInterval separate the probes of the node
-	// in use, with and without calls since the last probe.
-	activeProbeInterval = 100 * time.Millisecond
-	idleProbeInterval   = time.Second
 	// minSurveyInterval bounds the rate of surveys while no node is usable.
 	minSurveyInterval = 20 * time.Millisecond
 	// drainTimeout is how long calls may finish on a responsive node that was replaced.
 	drainTimeout = time.Second
-	// electionSilence is the silence of a leader after which its realm soon elects another.
-	electionSilence = 600 * time.Millisecond
-	// fallbackSilence is the silence after which any node that answers is preferred.
-	fallbackSilence = 3 * time.Second
-	// maxSilence is the silence after which calls fail although no other node answers.
-	maxSilence = 8 * time.Second
+	// electionIdleTime is the idle time of a leader after which its realm soon elects another.
+	electionIdleTime = 600 * time.Millisecond
+	// fallbackIdleTime is the idle time after which any node that answers is preferred.
+	fallbackIdleTime = 3 * time.Second
+	// maxIdleTime is the idle time after which calls fail although no other node answers.
+	maxIdleTime = 8 * time.Second
 )
 
 var errClosed = api.Errorf(api.CodeFailedPrecondition, "the client is closed")
 
 // router selects the node that calls go to.
 //
-// Calls have no timers of their own. One goroutine probes the node in use, and
-// surveys all nodes when that node fails, does not answer in time or is not the
-// leader. A late probe alone never aborts calls, because that would add retries
-// to an overload: the router leaves a silent node at once only if another node
-// has become the leader. Any node serves every call, so a wrong choice costs
+// Calls have no timers of their own. One goroutine monitors the node in use, as
+// described at monitor, and surveys all nodes when that node fails, is silent or
+// cannot serve. A late probe alone never aborts calls, because that would add retries
+// to an overload: the router leaves a silent node early only if another node
+// is the leader. Any node serves every call, so a wrong choice costs
 // latency but never correctness.
 type router struct {
 	nodes   *nodeSet
@@ -44,7 +40,13 @@ type router struct {
 	stopped chan struct{}
 	// activity is signaled by every call.
 	activity chan struct{}
+	// refusals is signaled when the node in use refuses a call that another node might serve.
+	refusals chan struct{}
 	session  atomic.Pointer[session]
+	// acceptsFollower is false without retries, because a change of node can abort calls.
+	acceptsFollower bool
+	// followerStay is for how long the last redirect to a follower applied. Only the router's goroutine uses it.
+	followerStay time.Duration
 	// fallbacks is set before the first session.
 	fallbacks atomic.Pointer[fallbackNodes]
 	// surveyed is notified after every survey.
@@ -55,8 +57,8 @@ type router struct {
 	surveyError error
 }
 
-func startRouter(nodes *nodeSet) *router {
-	r := &router{nodes: nodes, stopped: make(chan struct{}), activity: make(chan struct{}, 1)}
+func startRouter(nodes *nodeSet, acceptsFollower bool) *router {
+	r := &router{nodes: nodes, stopped: make(chan struct{}), activity: make(chan struct{}, 1), refusals: make(chan struct{}, 1), acceptsFollower: acceptsFollower}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	go r.run()
 	return r
@@ -67,17 +69,15 @@ func (r *router) stop() {
 	<-r.stopped
 }
 
-func (r *router) reportActivity() {
-	select {
-	case r.activity <- struct{}{}:
-	default:
-	}
-}
+func (r *router) reportActivity() { notify.Signal(r.activity) }
 
 // acquireSession returns the live session. If there is none, it waits for one survey.
 func (r *router) acquireSession(ctx context.Context) (*session, error) {
 	for ctx.Err() == nil {
 		if current := r.session.Load(); current.isLive() {
+			if !current.node.hasUnansweredCall.Load() {
+				current.node.hasUnansweredCall.Store(true)
+			}
 			r.reportActivity()
 			return current, nil
 		}
@@ -85,7 +85,7 @@ func (r *router) acquireSession(ctx context.Context) (*session, error) {
 			return nil, err
 		}
 	}
-	return nil, api.Errorf(api.CodeUnavailable, "the request was not sent")
+	return nil, new(*errNotSent)
 }
 
 func (r *router) awaitSurvey(ctx context.Context) error {
@@ -122,42 +122,27 @@ func (r *router) awaitReplacement(ctx context.Context, failed *session, timeout 
 func (r *router) run() {
 	defer close(r.stopped)
 	defer r.nodes.close()
-	usesLeader := false
-	for r.ctx.Err() == nil {
-		current := r.session.Load()
-		if current.isLive() {
-			r.awaitProbeTime(current)
+	for minStay := time.Duration(0); r.ctx.Err() == nil; {
+		if current := r.session.Load(); current.isLive() {
+			minStay = r.monitorSession(current, minStay)
+		} else if notify.WaitForSignal(r.ctx, r.activity) {
+			r.selectNode(current)
+			_ = notify.Sleep(r.ctx, minSurveyInterval)
 		}
-		if !current.isLive() {
-			select {
-			case <-r.activity:
-			case <-r.ctx.Done():
-				return
-			}
-		} else if usesLeader && r.nodes.confirmLeader(current.ctx, current.node) {
-			continue
-		}
-		usesLeader = r.selectNode(current)
-		r.surveyed.Broadcast()
-		_ = notify.Sleep(r.ctx, minSurveyInterval)
 	}
 }
 
-func (r *router) awaitProbeTime(current *session) {
-	select {
-	case <-r.activity:
-		if notify.Sleep(current.ctx, activeProbeInterval) != nil {
-			r.reportActivity()
-		}
-	case <-time.After(idleProbeInterval):
-	case <-current.ctx.Done():
-	}
+// replaceSession sends further calls to target. Those on current are aborted after timeout.
+func (r *router) replaceSession(current *session, target *node, timeout time.Duration) {
+	r.session.Store(newSession(r.ctx, target))
+	time.AfterFunc(timeout, current.cancel)
+	r.surveyed.Broadcast()
 }
 
-// selectProbeTimeout is short during the part of a silence of current in which an election is expected.
+// selectProbeTimeout is short during the part of the idle time of current in which an election is expected.
 func selectProbeTimeout(current *session) time.Duration {
 	if current.isLive() {
-		if silence := current.node.measureSilence(); electionSilence < silence && silence < fallbackSilence {
+		if idleTime := current.node.measureIdleTime(); electionIdleTime < idleTime && idleTime < fallbackIdleTime {
 			return failoverProbeTimeout
 		}
 	}
@@ -165,8 +150,9 @@ func selectProbeTimeout(current *session) time.Duration {
 }
 
 // selectNode surveys the nodes and replaces current, which may be nil, if
-// another node is better. It reports whether the node now in use is the leader.
+// another node is better. It reports whether no further survey is needed.
 func (r *router) selectNode(current *session) bool {
+	defer r.surveyed.Broadcast()
 	startedAt := time.Now()
 	best, err := r.nodes.survey(r.ctx, selectProbeTimeout(current))
 	r.mutex.Lock()
@@ -179,23 +165,19 @@ func (r *router) selectNode(current *session) bool {
 		if err == nil {
 			r.session.Store(newSession(r.ctx, best.node))
 		}
-		return best.isLeader()
+		return err == nil && best.isUsable()
 	}
-	silence := current.node.measureSilence()
-	isSilent := silence >= time.Since(startedAt)
+	idleTime := current.node.measureIdleTime()
+	isSilent := idleTime >= time.Since(startedAt)
 	switch {
-	case err != nil && silence > maxSilence:
+	case err != nil && idleTime > maxIdleTime:
 		current.cancel()
-	case err == nil && best.node != current.node && (best.isLeader() || silence > fallbackSilence || best.isReady() && !current.node.isReady.Load()):
-		r.session.Store(newSession(r.ctx, best.node))
-		if isSilent && silence > minProbeTimeout+activeProbeInterval {
-			current.cancel()
-		} else {
-			time.AfterFunc(drainTimeout, current.cancel)
+	case err == nil && best.node != current.node && (best.isLeader() || idleTime > fallbackIdleTime || best.isReady() && !current.node.isReady.Load()):
+		timeout := drainTimeout
+		if isSilent && idleTime > lateAnswerTimeout {
+			timeout = 0
 		}
-	case isSilent:
-		// Calls that are blocked on the node report no activity.
-		r.reportActivity()
+		r.replaceSession(current, best.node, timeout)
 	}
-	return best.isLeader()
+	return err == nil && best.isUsable() && !isSilent && current.node.isReady.Load()
 }

@@ -15,16 +15,20 @@ import (
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/client"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
-// connectToHandler returns the client of a leader that passes every call but GetStatus to handle.
+// connectToHandler returns the client of a leader that passes every call but GetStatus and WatchRoute to handle.
 func connectToHandler(t *testing.T, retryTimeout time.Duration, handle func(method string, stream grpc.ServerStream) error) *client.Client {
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-		if method, _ := grpc.MethodFromServerStream(stream); method != pb.Store_GetStatus_FullMethodName {
+		switch method, _ := grpc.MethodFromServerStream(stream); method {
+		case pb.Store_GetStatus_FullMethodName:
+			return stream.SendMsg(protoconv.ToMessage(api.Status{Realm: "site", State: api.StateLeader, Leader: "node-0", Ready: true}, &pb.Status{}))
+		case pb.Routing_WatchRoute_FullMethodName:
+			return status.Error(codes.Unimplemented, "as in the first release")
+		default:
 			return handle(method, stream)
 		}
-		return stream.SendMsg(wire.ToMessage(api.Status{Realm: "site", State: api.StateLeader, Leader: "node-0", Ready: true}, &pb.Status{}))
 	}))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -66,7 +70,7 @@ func TestAppendStreamThatEndsForOverloadRefusesItsAppendsAndCancelsNoOtherCall(t
 			return stream.SendMsg(&pb.AdminResponse{})
 		}
 		_, _ = stream.SendHeader(nil), stream.RecvMsg(&pb.AppendBatch{})
-		return wire.ToStatusError(api.Errorf(api.CodeOverloaded, "stream %d", streamCount.Add(1)))
+		return protoconv.ToStatusError(api.Errorf(api.CodeOverloaded, "stream %d", streamCount.Add(1)))
 	})
 	initErrors := make(chan error, 1)
 	go func() { initErrors <- connection.Init(t.Context()) }()
@@ -82,7 +86,7 @@ func TestAppendStreamThatEndsForOverloadRefusesItsAppendsAndCancelsNoOtherCall(t
 func TestOversizedReadRequestIsRefusedWithoutRetries(t *testing.T) {
 	t.Parallel()
 	connection := startFakeRealm(t, "site", nil).connectToLeader(t)
-	request := api.ReadEventsRequest{Realm: strings.Repeat("a", wire.MaxSmallRequestBytes)}
+	request := api.ReadEventsRequest{Realm: strings.Repeat("a", protoconv.MaxSmallRequestBytes)}
 	_, err := connection.ReadEvents(t.Context(), request)
 	require.Equal(t, api.CodeTooLarge, api.CodeOf(err))
 	var lastError error

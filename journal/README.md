@@ -2,65 +2,148 @@
 
 One file per design decision: the problem, the options with their numbers, and what failed.
 
+## Goals and measurements
+
 | Entry | Question |
 | --- | --- |
 | [main-job](main-job.md) | Which job and number decide the architecture? |
 | [baseline](baseline.md) | Which commit are later ones timed against? |
+| [benchmark-method](benchmark-method.md) | How is load generated and verified? |
+| [builds-benchmark](builds-benchmark.md) | How is the orchestrator measured? |
+| [peer-benchmark](peer-benchmark.md) | What are the best configurations of NATS and etcd? |
+| [thousand-nodes](thousand-nodes.md) | What limits 1,000 nodes on one host? |
+| [final-measurements](final-measurements.md) | What did every run behind the published figures give? |
+
+## Consensus and recovery
+
+| Entry | Question |
+| --- | --- |
 | [stream-concurrency](stream-concurrency.md) | Are appends decided at apply time or on the leader? |
 | [raft-library](raft-library.md) | Which Raft library, and what surrounds it? |
+| [core-structure](core-structure.md) | Which types own the state of consensus, and what is asserted? |
 | [group-commit](group-commit.md) | How are appends grouped and forwarded to the leader? |
 | [elections](elections.md) | How is failover fast without spurious elections? |
 | [recovery](recovery.md) | How does a node with an old, empty or damaged disk rejoin? |
 | [log-compaction](log-compaction.md) | What is a snapshot, and when is the WAL dropped? |
 | [wal](wal.md) | How is a torn tail distinguished from damage, and what does Linux guarantee? |
+| [lost-wal-records](lost-wal-records.md) | How does a node notice a damaged last record, old files or a deleted directory? |
+| [discarded-appends](discarded-appends.md) | What happens to acknowledged appends that the realm has lost? |
+| [rebuild](rebuild.md) | Why does a rebuild raise the live p99? |
+| [realm-clock](realm-clock.md) | What happens when all clocks of a realm are wrong? |
+| [format-versions](format-versions.md) | How do formats change while two releases run together? |
+
+## Storage
+
+| Entry | Question |
+| --- | --- |
 | [block-encoding](block-encoding.md) | How few bytes can an event take? |
 | [event-log-recovery](event-log-recovery.md) | How does a log reopen and repair itself? |
 | [event-id-index](event-id-index.md) | Sorted runs or Pebble for event IDs? |
 | [index-size](index-size.md) | Where do the bytes on disk go, and what bounds the memory of ID filters? |
 | [stream-index](stream-index.md) | How are streams and types indexed? |
 | [merge-log](merge-log.md) | How is the merged order recorded? |
-| [log-transfer](log-transfer.md) | How does a transfer fill a link without queueing? |
+| [segments](segments.md) | How does a mirror get by with three of the nodes of headquarters? |
+| [archive](archive.md) | How does headquarters keep years of events in a bucket, with constant metadata? |
+| [retention](retention.md) | How does a site delete events and still refuse every duplicate? |
+
+## Shipping
+
+| Entry | Question |
+| --- | --- |
 | [links](links.md) | Who dials, and how is a silent link noticed? |
+| [log-transfer](log-transfer.md) | How does a transfer fill a link without queueing? |
+| [columnar-encoding](columnar-encoding.md) | How few bytes can real events take on a slow link? |
+| [lossy-links](lossy-links.md) | What fills a long link that loses packets? |
 | [watermarks](watermarks.md) | When is a mirrored prefix committed? |
 | [mirrors-through-raft](mirrors-through-raft.md) | Should mirrored events pass through Raft? |
+| [exports](exports.md) | How does a site get only a part of the log of headquarters? |
 | [pacing](pacing.md) | How does catch-up yield to live appends? |
+| [background-scheduler](background-scheduler.md) | How do catch-up, replay and repair share what live work leaves? |
+| [slow-nodes](slow-nodes.md) | What waits for a slow node or after a stall, and would erasure coding help? |
 | [catch-up-at-scale](catch-up-at-scale.md) | What limited the full-size catch-up, and what breaks at 2,000 sites? |
 | [catch-up-interference](catch-up-interference.md) | What delays the slowest live appends during a catch-up? |
 | [catch-up-with-tls](catch-up-with-tls.md) | What does TLS cost a catch-up? |
+
+## Restores and histories
+
+| Entry | Question |
+| --- | --- |
 | [forks-and-restore](forks-and-restore.md) | How are two histories of one realm kept apart? |
+| [duplicate-realms](duplicate-realms.md) | Which of two realms with one name is the origin, and which copy does a restore use? |
 | [read-generations](read-generations.md) | How does a reader notice a replaced history? |
+| [history-identity](history-identity.md) | What replaced generations and founding IDs? |
+
+## Appends
+
+| Entry | Question |
+| --- | --- |
 | [client-protocol](client-protocol.md) | How does the client multiplex, retry and fail over? |
 | [append-throughput](append-throughput.md) | What limits appends per second? |
 | [append-cost](append-cost.md) | Where does the CPU time of an append go? |
 | [append-latency](append-latency.md) | What costs time and CPU at low rates? |
 | [wake-ups](wake-ups.md) | How does a commit avoid waking threads? |
-| [rebuild](rebuild.md) | Why does a rebuild raise the live p99? |
+| [release-regressions](release-regressions.md) | What became slower after the first release, and why? |
+| [removed-optimizations](removed-optimizations.md) | Which optimizations gain 5% by themselves? |
+| [overload](overload.md) | How does a node refuse an overload and stay within 2 GiB? |
+| [retry-overload](retry-overload.md) | Why did retries keep a realm down after a stall? |
+| [many-clients](many-clients.md) | What does a client cost, and when should it use a follower? |
+| [node-budget](node-budget.md) | How does one budget bound the memory for all clients? |
+
+## Reads
+
+| Entry | Question |
+| --- | --- |
 | [read-throughput](read-throughput.md) | What limits replay and subscriptions? |
 | [read-memory](read-memory.md) | How is the memory of stalled readers bounded? |
-| [overload](overload.md) | How does a node refuse an overload and stay within 2 GiB? |
-| [grpc-review](grpc-review.md) | Where did the servers and the client disagree with gRPC and net/http? |
+| [bulk-replay](bulk-replay.md) | How does a replay reach the speed of the network? |
+| [consumer-groups](consumer-groups.md) | How is a replay divided among members, and how do leases work without heartbeats? |
+| [replay-interference](replay-interference.md) | Where do appends wait beside 20 replays? |
+| [replay-one-machine](replay-one-machine.md) | What do TLS and real data change for replays, and where does a following consumer wait? |
+| [arrow-and-parquet](arrow-and-parquet.md) | How do other languages replay quickly? |
 | [kurrentdb-adapter](kurrentdb-adapter.md) | How does the KurrentDB protocol map onto realms? |
+
+## Builds
+
+| Entry | Question |
+| --- | --- |
 | [build-state](build-state.md) | What does the scheduler keep in memory? |
 | [build-dependencies](build-dependencies.md) | How are cycles found and taints cascaded? |
+| [build-graphs](build-graphs.md) | How does the scheduler stay fast under large graphs and histories? |
+| [taint-reach](taint-reach.md) | What does a taint reach after a restore or across a cut link, and what waits for it? |
+| [stale-partitions](stale-partitions.md) | How do late data, new job code and missing sites reach the right rebuilds? |
+| [daylight-saving](daylight-saving.md) | Which partitions do schedules and ranges name across a change of offset? |
 | [run-leases](run-leases.md) | How is a run's silence measured? |
-| [build-review](build-review.md) | What did following a want to its output find? |
+| [revoked-runs](revoked-runs.md) | When may the successor of a canceled run start? |
+| [broken-workers](broken-workers.md) | How are broken, cloned and foreign workers handled? |
 | [job-processes](job-processes.md) | How are all processes of a job killed? |
 | [greenhouse-example](greenhouse-example.md) | How does the demo run from one binary? |
+
+## Operations
+
+| Entry | Question |
+| --- | --- |
 | [security](security.md) | Where do credentials and grants live? |
 | [console](console.md) | How does the console get its data? |
 | [monitoring](monitoring.md) | What do metrics cost per append? |
+| [fleet-health](fleet-health.md) | How does headquarters learn that a site is failing? |
 | [local-fleet](local-fleet.md) | How does `dev` manage ports, processes and links? |
-| [benchmark-method](benchmark-method.md) | How is load generated and verified? |
-| [builds-benchmark](builds-benchmark.md) | How is the orchestrator measured? |
-| [peer-benchmark](peer-benchmark.md) | What are the best configurations of NATS and etcd? |
+
+## Tests and reviews
+
+| Entry | Question |
+| --- | --- |
 | [simulation](simulation.md) | What is simulated, and which bugs did it find? |
 | [fault-suite](fault-suite.md) | Which promises are checked on real processes? |
+| [intermittent-failures](intermittent-failures.md) | What failed when the suite ran on many machines at once? |
+| [long-runs](long-runs.md) | What did the long fault runs and 100,000-seed rounds find? |
+| [restore-checks](restore-checks.md) | How are promises checked across restores, and what did that find? |
+| [combination-checks](combination-checks.md) | What fails when placement, retention, forks and restores meet? |
+| [intermittent-unit-tests](intermittent-unit-tests.md) | Which package tests fail intermittently on a loaded host, and why? |
+| [intermittent-process-tests](intermittent-process-tests.md) | Which tests on real processes depend on timing or on the absence of elections? |
 | [review](review.md) | What did a review of builds, defaults and structure find? |
+| [build-review](build-review.md) | What did following a want to its output find? |
+| [grpc-review](grpc-review.md) | Where did the servers and the client disagree with gRPC and net/http? |
 | [audit](audit.md) | What did the audit through every API find? |
 | [defaults](defaults.md) | Which defaults could lose data, leak it or give a wrong answer? |
 | [first-use](first-use.md) | What needed a guess when following the README in a fresh clone? |
-| [thousand-nodes](thousand-nodes.md) | What limits 1,000 nodes on one host? |
-| [final-measurements](final-measurements.md) | What did every run behind the published figures give? |
-| [long-runs](long-runs.md) | What did the long fault runs and 100,000-seed rounds find? |
-| [intermittent-unit-tests](intermittent-unit-tests.md) | Which package tests fail intermittently on a loaded host, and why? |
-| [intermittent-process-tests](intermittent-process-tests.md) | Which tests on real processes depend on timing or on the absence of elections? |
+| [manual](manual.md) | How did the manual get below 22,000 words? |

@@ -33,7 +33,7 @@ Together, idle, with 4,096 in flight: 170,000–229,000/s became 311,000–330,0
 
 - Wrong guess: moving the encoder would save all of its 0.9 µs. It saved 0.5 in this benchmark.
 - Encoding in parallel within `Append` was rejected on paper. It needs no pending state, but helps only batches of several blocks.
-- Go has no prefetch intrinsic, so `internal/prefetch` has one in assembly. It replaced most of the loops of dummy loads.
+- Go has no prefetch intrinsic, so `internal/base/prefetch` has one in assembly. It replaced most of the loops of dummy loads.
   Its gain was not measured apart from the batching.
 
 ## Overlapping the stages

@@ -155,6 +155,27 @@ at a load average of up to about 120.
 In the last run, those clients checked 217,000 events each from server-sent events and killed consumers, 48 imports, 75 backups, 1,654 runs and
 12 KurrentDB subscriptions. `prompt_refusal` examined no append in any of the five, so only [its own plan](fault-suite.md#plans-that-do-not-share-the-host) checks that promise.
 
+## Libraries added since the release
+
+The calls of minio-go v7.4.1 were read against its source. Each mismatch first failed in a test. The tests of the bucket pass with versitygw and SeaweedFS; none ran against Amazon S3.
+
+| Assumption | What happens | Fix |
+| --- | --- | --- |
+| A store honors `If-None-Match` or refuses it. | Nothing checked that. If it ignores the header, two writers commit one manifest number, and one takes the other's segments for orphans. | Each epoch first requires a refused write of a probe object. |
+| A short object is `io.EOF`, as in a directory and the simulated store. | A bucket gave `io.ErrUnexpectedEOF` or `InvalidRange`, which count as transient, so a truncated segment or stream table was not treated as lost. The contract's test accepted any error. | `Content-Range` and `InvalidRange` decide. |
+| `io.EOF` means a short object. | A response without its body gave it too. | It is `io.ErrUnexpectedEOF`. |
+| `NoSuchKey` comes from the store. | The library gives that code to any 404 without an error document, as from a proxy without a route. | It requires the document. |
+| A ranged read returns the range. | The library accepts status 200 with the whole object, whose first bytes were returned. | The offset is compared. |
+| Deleting a missing key succeeds. | Other clients' issue trackers report 404 from Google Cloud Storage. | `NoSuchKey` is a success. |
+| Status 400 is permanent. | The library retries `RequestTimeout` and status 408; our loop for uploads did not. | It does. |
+
+These hold: uploads are single requests with `Content-MD5`; the `*` of the condition is unquoted; a range of one byte at offset 0 is encoded correctly;
+listings follow continuation tokens; a missing bucket is no missing key; every request of the archive has a timeout. The credential chain
+discarded the error of a malformed credentials file and sent anonymous requests. A request now fails with that cause, without the offending line, which may have a secret.
+
+No mismatch was found in go-yamux's `Ping`, `Close` and stream limits, or in parquet-go's `SkipPageBounds`, which omits the column index instead of writing zero bounds.
+For arrow-go and regexp2 only the calling code was read.
+
 ## Fourth audit
 
 A model reviewed the latest changes and then repeated the check on the code of a988a4a. Of that code, it wrote only the first two fixes below.

@@ -1,6 +1,7 @@
 # Dependency cycles and taint cascades
 
-The options here were compared by counter-example; only the chosen ones were built.
+The options here were compared by counter-example; only the chosen ones were built. [Wants for inputs](build-graphs.md) and
+[what waits for a taint](taint-reach.md) were redesigned later.
 
 ## Cycles
 

@@ -37,4 +37,4 @@ All figures are sums over the five nodes of headquarters. System calls were coun
 in the three unprofiled runs. The two directions were not measured separately. The profiled run contradicts them, and alone would have rejected the change.
 
 A cost of 12% does not explain a rate of 75% by itself. The rest is probably the spread of the pacer, or the cost of TLS for the live load on the same host;
-neither was verified. [Performance](../docs/performance.md#tls-and-slow-disks) has the current rates.
+neither was verified. [The final measurements](final-measurements.md) have later rates.

@@ -39,3 +39,9 @@ hidden tab sends nothing.
 - A report's 40 inputs were shown partly as `missing` instead of `waiting`. The grid now also reads the active local wants.
 - Sparklines to the right of their numbers moved the numbers away from the column titles; they are on the left now.
 - A fixed one-minute axis left a new page's charts nearly empty; the axis now grows in 5 s steps at first.
+
+## The grid from partitions
+
+Taking the grid's names from the newest 150 wants lost the hourly rollups once faster jobs had filled that window, and a prefix
+showed the oldest 36. The store lists streams only in ascending order. A backward listing would have touched the index, remote
+segments and the checkpoint, so the console searches instead: it lists 500 names, and where that is not all, descends by one character.

@@ -15,7 +15,7 @@ from one run unless a range is given. CPU time includes flushes and merges, and 
 **Pebble v2** (`experiments/pebbleids`): one key per event made of the hash and the position, no WAL, no compression,
 prefix Bloom filters on all levels, a 64 MiB memtable, a 256 MiB cache, and a reused iterator with `SeekPrefixGE`.
 
-**Sorted runs** (`internal/storage/index`): a hash table in memory, flushed to a sorted array of 8-byte words, behind a
+**Sorted runs** (`internal/log/index`): a hash table in memory, flushed to a sorted array of 8-byte words, behind a
 resident Bloom filter. Runs are merged when the result is four times the largest input, up to 50 million events.
 
 | `go run . -index pebble\|runs`, 30 million keys | Pebble | Sorted runs |
@@ -37,7 +37,7 @@ and a match is confirmed against the log anyway. So 38 bits of hash suffice. The
 
 ## The whole apply path
 
-`go test ./internal/storage/index -run - -bench Apply/zipf -benchtime 100000000x` measures the head lookup, the ID miss
+`go test ./internal/log/index -run - -bench Apply/zipf -benchtime 100000000x` measures the head lookup, the ID miss
 and indexing, with 2 million streams and without the event log.
 
 | CPU per event at 100 million events | Zipf | Uniform |

@@ -85,3 +85,10 @@ worker whose input runs for 10 s, and one input takes up to a second on a shared
 same symptom appeared after 37 s: "fuzzing process hung or terminated unexpectedly", with an input that then passed.
 The input was only a random seed, which coverage cannot guide, so the check is now a test with a `-seeds` flag.
 3,000 seeds passed at a load average of about 100.
+
+## An event's payload kept a node from starting
+
+Seed 92000001095 of `TestFilteredCopiesSurviveRandomFaultsWhileDeleting` ended with "format is newer than this release supports". The tail file is overwritten
+in place, and its valid records ended exactly where an earlier tail had the data of a checkpoint event: a length, then an intact envelope of version 2.
+A user's binary payload can do the same, also in the previous release. Only the first record now decides the version, so a later format must rewrite that one.
+Truncating the file instead would add a journal commit per sealed block, and a torn write could still expose old bytes.

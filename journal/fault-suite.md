@@ -107,7 +107,7 @@ rather than of a node. Its source is unknown, and the history of the failed run 
 
 ### It failed again while running alone
 
-**This is open.** With the code of a988a4a, one of the runs under the race detector had a refusal after 3.01 s, with nothing else on the machine.
+With the code of a988a4a, one of the runs under the race detector had a refusal after 3.01 s, with nothing else on the machine.
 So running the plan by itself did not fix it. From about second 7 to second 14, requests to both realms were slow, including local appends and stale reads.
 No node logged an election, and the test process never went over 0.3 s without a call in that period. These calls began between seconds 8.4 and 12.5:
 
@@ -118,5 +118,56 @@ No node logged an election, and the test process never went over 0.3 s without a
 | Stale reads | 1.02; 4.14 | 0.94; 2.55 | 0.08; 2.23 |
 
 Most HTTP appends committed promptly, so a stalled disk does not explain it, and neither does the forwarding logic. Most of the delay is on the shared gRPC connections.
-Untested candidates: TCP retransmissions on loopback, large messages ahead on a connection, and stalls of single threads in the test process or a node.
-The next step is to repeat the plan with an execution trace of the test process, and with the kernel's retransmission and steal counters.
+
+### One cause of delay
+
+Nineteen runs of eaad2ed under the race detector logged every append slower than 150 ms. In about half of them there were some, and nearly all
+began between seconds 6.1 and 7.3, in both realms at once. So the trigger was a timer, and not the host.
+
+Wrong guesses: TCP pacing (`ss` showed over 100 Gbit/s on every connection), and a pause of the race detector in the test process (its execution
+trace and its profile were level). Traces of the nodes showed the cause. The silent link times out at that moment on the two nodes that carry it, one
+per realm. The forwarded appends that wait for it then spun in `Stream.Read` of hashicorp/yamux until their streams were closed. These nodes went from about 50 ms of running goroutines
+per 200 ms to 1,200–1,800 ms.
+
+gRPC suffers more because its writer calls `runtime.Gosched` before it flushes a small frame, which puts it behind all spinning goroutines.
+On one node that cost 530 ms in total, against 70 ms of scheduling delay for all HTTP handlers. The slowest append of these runs took 0.4 s; the 3 s were not reproduced.
+
+| Multiplexer | Runs with a spin | Preemptions in `Stream.Read`, per affected node |
+| --- | --- | --- |
+| hashicorp/yamux | 2 of 4 | 65–145 |
+| libp2p's, which [replaced it](links.md) | 0 of 4 | 0 |
+
+### It failed again without the spin
+
+With the new multiplexer, one run under the race detector on a heavily loaded host had refusals after up to 5.4 s, between seconds 10 and 21.
+So the spin is not the cause of the long delays, or not the only one. The history of that run shows:
+
+- Single gRPC connections stalled for 2 to 6 s, in both realms, and resumed at different times. Reads and local appends stalled with the refusals, so the client's congestion window is not the cause.
+- Both directions stalled, independently. One append was committed after 0.1 s and answered after 4.6 s. A later one on that connection was committed only after 2.8 s.
+- A few HTTP calls also took 4 s, while most took about 0.1 s. The test process never went 250 ms without a call.
+
+This fits rare stalls of single threads or packets, which delay one HTTP call but all calls on a shared connection. The kernel had no TCP memory pressure and no queue drops.
+Nine further runs were set to save an execution trace and `ss -ti` at the first slow call after second 8, and none had one.
+
+### The delay is in the test process
+
+All parallel plans ran their clients in one process. With a flight recorder in it, and a load average of 200 to 300 on 32 cores, appends took up to 3.8 s.
+Copies of the plan in processes of their own had none above 1.2 s during the same minute, and neither had three copies that shared four busy cores.
+
+In the trace's 10.7 s, 12,330 goroutines appear. The process's threads waited for a core about 15 times as long as they ran, each holding one of the 32 Ps, so the Ps were busy
+82% of the time. A goroutine that the network had woken waited 2 ms for a P at the median and 312 ms at the p99. Eight collections
+blocked goroutines 7,417 times as mark assists, and such a goroutine then waited up to 1.1 s more. A gRPC connection has one reader and one writer, so each of their waits
+delays all its calls, while an HTTP call has a connection to itself. That explains both realms at once, both directions, and the difference between the interfaces.
+The earlier history agrees: in its second 15 the open-loop generators, which need no network, started 13 of the reads and local appends, against about 90 in most seconds.
+
+Then the plan ran twice at the same time on the same six cores, each with its own nodes. These are its appends that began after second 9:
+
+| Clients | Appends above 1.2 s, in each of four runs | Result |
+| --- | --- | --- |
+| In one process with those of six other plans | 288, 218, 120, 280 | Slowest 8 to 23 s; all four failed `prompt_refusal` |
+| In a process of their own | 0, 0, 0, 0 | All four passed |
+
+So the test measured its own process, and this failure is not one of the product. The plan now starts a child process, with the same limits, load and seed, and still runs beside the others.
+Wrong guesses: BBR's probe of the round trip after 10 s (the check itself begins at second 10), and a lack of CPU time for the nodes.
+
+This does not explain the failure of a988a4a, whose plan ran alone. Its delays began when the old multiplexer's spin did, but 3 s were never reproduced with that spin.

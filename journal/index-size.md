@@ -58,7 +58,7 @@ Merges now pass whole pages through a tree of branch-free two-way mergers, inste
 
 ## Deriving the filter instead of storing it
 
-`go test ./internal/storage/index -run - -bench IDs -benchtime 60000000x`: one stream, 27 million of the events in small runs.
+`go test ./internal/log/index -run - -bench IDs -benchtime 60000000x`: one stream, 27 million of the events in small runs.
 
 | | Bytes per event | Flush, ns | All merges, ns | Open, ms | Miss, ns |
 | --- | --- | --- | --- | --- | --- |

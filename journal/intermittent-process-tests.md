@@ -55,3 +55,35 @@ None failed without forced elections.
 A later review found by reading that the last two can fail with a correct product, and removed both assumptions. The script now lists the
 members on the node that acknowledged the removal, and appends through all endpoints. The pipeline test waits until every node of
 headquarters has applied the cancel, because any of them can carry the link. Each then passed 20 runs, and 5 with `-race`.
+
+## 2027-01-08: `TestNothingIsDeletedWhileTheArchiveIsUnreachable`
+
+It failed once in CI: the read of the first event succeeded although the archive was unreachable. Six further runs
+passed. Guess, not confirmed: the events exceed the budget by little, so the sum of the file sizes can pass before
+anything is released, and the first event is then still local. The test now waits for a release before the fault, and
+its failure message has the first local position. In one of the six runs the first status after the restart was ready
+but listed no stored log; not examined.
+
+## Coverage that depended on the host's speed
+
+The fault run of consumer groups sometimes had no page for an HTTP member. A member lives at most 8 s and must outlive the 2 s leases of its
+predecessors, and one call to a paused node costs an HTTP member its own lease. Nothing guaranteed a page within 20 s. Ten runs on two busy cores
+had 37 to 89 such pages, so the failure was not reproduced. Faults and load now continue until each kind of delivery has occurred.
+
+With a packed archive and the race detector on a starved host, 3 of 12 runs ended before the site's leader had deleted anything; 18 runs
+without the detector passed. The check read the status once, and now waits, but that was not the cause: 5 of 17 further runs failed. In two,
+the status kept a first local position of 1 for two minutes. In three, a site's final replay found no working uplink for deleted events.
+Both remain unexplained. The plan had seed 42, three nodes per realm, batches of 256 events and the classes kill, pause, disk, outage and link.
+
+Two further runs of that plan at 18063d7 shared two cores, and reached a timeout of 10 minutes without a verdict. One never started its load.
+The other prolonged its load to 6 min 47 s and was in its final replays. They confirm no cause of either failure.
+
+## Three failures beside 32 simulations
+
+`.ci/run` at 0d634b9 shared the host with 32 simulation processes, at a load of about 140, and three tests of `test/e2e` failed. None showed a wrong answer. Without the simulations, all of it passed.
+
+| Test | Cause | State |
+| --- | --- | --- |
+| `TestSlowOrFailingArchiveIsNotReportedAsDeletedEventsAtASite` | Its setup waited until the site's whole log was archived. The 12 last events, of a checkpoint, followed the last upload, and a quiet log may wait longer than the test. | Unchanged. Without that wait and the one for the deleted files, a read once succeeded although the archive failed. |
+| `TestInterruptedSnapshotsResumeAndConvergeAtTheFullWriteRate` | The receiver caught up and was then elected, so it needed no further snapshot. | Unchanged. |
+| `TestStalledSubscribersCostBoundedMemoryAndResumeWithoutAGap` | The test took 531 s, and a stalled HTTP subscription ended within an event. The guess is the node's write timeout. | Unchanged. |

@@ -64,3 +64,19 @@ Neither failed in any run.
 
 - The largest-append test took 13 s on 32 cores and 21 to 60 s under this load. Each of its calls has 2 minutes.
 - Three tests of `orchestrator/worker` have a real lease or job timeout of 4 s, within which a job must start.
+
+## A segmentation fault under the race detector
+
+In one of three runs of `.ci/run`, the tests of `internal/orchestrator` ended with `SIGSEGV` on the system stack, below `runtime.(*timer).maybeRunChan`.
+The goroutine was in the `select` of `scheduleWhileLeader`, inside a `synctest` bubble. That package was the same in all three runs.
+
+It is a fault of Go 1.26.8. `unlockAndRun` gives all timers of a bubble one context of the race detector, although several goroutines can run
+expired timers at once. Go 1.27.3 uses one context per processor. Two tests without any code of this project show it:
+
+| Four goroutines in one bubble, with `-race` | Go 1.26.8 | Go 1.27.3 |
+| --- | --- | --- |
+| Each receives from `time.After(0)` 20,000 times | 6 of 6 runs crash; none with `-cpu 1` | 0 of 6 |
+| Each is woken by one channel, and then receives from 20 expired timers | 3 of 6 | 0 of 6 |
+
+Avoiding expired timers in that `select` would leave about 30 other timers with the same risk. So `make test` uses Go 1.27.3 for the
+packages with bubbles when it has `-race`. The fault suite, the simulations and all builds keep the toolchain of go.mod.

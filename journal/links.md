@@ -49,3 +49,39 @@ Uplinks are default routes. A routing table would make a site's cost grow with t
 realms that it passed, and the owner authorizes all of them: with the relay's identity alone, a site would gain the
 permissions of headquarters. The first version tried further routes after the owner's own denial, and then answered
 `owner_unreachable`; an authorization test found it.
+
+## The multiplexer
+
+With 150 appends/s forwarded to a blackholed site, a node of headquarters froze for 3 to 6 s. In hashicorp/yamux v0.1.2,
+`Stream.Read` wakes on the session's shutdown channel and loops until its stream is closed too, so every pending call spins
+and starves the goroutine that would close it. The library also holds the stream's lock while it reads a frame's body, so a
+read within a stalled frame could be ended only by closing the session, which we did after 300 ms of silence. Both are tests
+in `transport/mux` now; with the old library the first never returns and the second fails.
+
+| Option | Result |
+| --- | --- |
+| Close every stream before the session | Not built. The library closes the session itself after a read error, and the second fault stays. |
+| smux or QUIC | Not built. Another wire protocol, which a site of the previous release does not speak. |
+| libp2p/go-yamux v5.1.0 | Chosen. The same frames. It has neither fault and writes a frame in one call, so both of our workarounds went. |
+
+Two differences needed care. Its writes are queued, so a retired link waits one more interval after its last stream has closed.
+It measures the round trip every 30 s to size its windows; that is disabled, because log transfer has its own credit.
+
+## One slow realm must not block forwarding
+
+All realms shared 1,024 slots. A fixed share per realm would be 10 slots with 200 sites. Instead a realm may use as much as is
+still free, as in a switch with dynamic buffer thresholds: n stalled realms leave 1/(n+1). The total doubled to 2,048 slots in the
+same 128 MiB, so one busy realm still gets 1,024. A relayed append counts against its owner, not against its sender; otherwise a
+site that sends to a stalled site would lose its appends to headquarters.
+
+## Promotion of a learner
+
+A learner was promoted when it held the watermarks of 500 ms earlier. A later watermark on two of three voters was then on two
+of four, and after a second promotion on two of five. Promotion now uses the handshake of a removal. A property test compares
+the quorum rule with every subset of the pending changes; the earlier rule checked only none and all of them.
+The handshake reaches only running nodes, and a paused one can propose an earlier choice after the change. So the change also
+waits for the longest copy on any reachable node, which bounds every such choice.
+
+A first process test delayed the learner by 300 ms under load, and passed without the handshake too, probably because the learner caught up before its promotion was listed.
+The present one stalls the learner's links on one large event, which races with the promotion. Without the handshake, three equal attempts failed
+6 of 6 runs, but 1 of 5 on a busier host. With three sync delays on the learner it failed 10 of 10.

@@ -7,7 +7,7 @@ CPU scheduling.
 Each node learns its sync and commit latency without catch-up. The rate rises while they stay within 1.5 times that plus
 2 ms, and falls when the leader or half the nodes exceed it. Transfers wait in order, and a current origin has an
 allowance of its own. That was the first design; [catch-up-at-scale.md](catch-up-at-scale.md) continues on separate machines,
-and [catch-up-interference.md](catch-up-interference.md) has the current pacer.
+[catch-up-interference.md](catch-up-interference.md) has the second, and [background-scheduler.md](background-scheduler.md) the current one.
 
 ## One host
 

@@ -78,3 +78,36 @@ change was lost, because its entry is on a majority. But after a power loss, thr
 three of the four old ones. Five of the nine cases of `TestReportedMembershipChangeSurvivesPowerLossWithAnyMajority` failed;
 adding a learner changes no majority. All three now report the same durable membership, and a node probes five times as
 often until it knows that. Shipping still counts by the newest membership.
+
+## The resulting protocol
+
+Raft assumes that a disk never goes back. A node cannot verify that alone, so every boot takes these steps:
+
+1. Read the boot epochs from a sufficient set of voters, and durably register a higher one there.
+2. Adopt the highest term of that set, with the vote already cast.
+3. Propose an empty entry and apply it. The node is now **confirmed**.
+
+A **sufficient set** is a majority of confirmed voters; or all voters; or, once a majority that can vote has been reachable for 5 s,
+all voters that are not absent, with a majority not known damaged. A candidate also counts votes only from a sufficient
+set. Messages carry all known epochs, and those of an earlier boot are dropped.
+
+## A higher epoch is no proof of a rollback
+
+Seed 9102001360 of `TestRandomFaultsCombineRollbacksWithFullDisks` marked an intact node as damaged, while a second one of
+three really was. Such a realm elects no leader. The first guess, the full disk of the witness, was wrong. Logging each choice of an epoch showed:
+
+1. A boot announced epoch 28. A power loss took it from the peers, but one message stayed in the network.
+2. The node lost its disk, read epoch 26, registered 27 and caught up.
+3. The message arrived. The node restarted before it had stored 28, and took the peers' 28 for proof that its disk had gone back.
+
+The proof was true, but of a loss that the node had already repaired. Only epochs that completed their registration are ordered in time.
+
+| Option | Decision |
+| --- | --- |
+| Ignore epochs, and rely on the count of confirmed writes | Planted: `TestRollbackToTheDiskBeforeARegistrationIsDetected` loses an entry. Peers store an epoch before the boot votes, but a count only up to 3 s later. |
+| A damaged node skips many epochs | Rejected by reasoning: the lost boot may have skipped too. |
+| Peers store the disk version with each epoch | Not built. It needs new fields, which the previous release does not answer with. |
+| **The write of a new epoch advances the disk version by 1, and a confirmed write by 1,024** | One kind of proof instead of two, in the same messages. The lost boot's version precedes the next confirmation, so it proves nothing afterwards. |
+
+A higher epoch still restarts the registration. The cost: a peer that has the epoch only from a third node is no witness.
+`TestEpochOfABootBeforeTheLastConfirmationIsNoDamage` failed before the change.

@@ -43,12 +43,36 @@ Without TLS the decorators are absent. The refusal of forwarded appends to build
 - **Workers** are limited by event type as well as stream kind. By kind alone, a worker could append `RunScheduled` with any command to a run stream.
 - **Build queries** need `read` for a realm's whole `build/` prefix. Authorizing each underlying read was rejected, because answers also come from the scheduler's in-memory state.
 
+## Names of workers
+
+Any user with the `worker` role could register under another's name, or append its `WorkerStopped`, and so end that worker.
+
+| Option | Outcome |
+| --- | --- |
+| The fold ignores such an event | The sender gets no error, and the worker, which follows its stream, still exits |
+| Bind a name permanently | Each replaced board needs an admin |
+| The node folds the stream from its last registration, and makes the append conditional on that version | Chosen. A stop, loss or drain releases the name. Workers of the release are never lost while idle, hence the drain |
+
+`RenewWorker` stays open to the role, which saves a read per renewal. It can keep a dead worker `ready` only until its next assignment, and that costs no attempt.
+
 ## Credentials of jobs
 
 Passing the worker's credentials lets a job end other runs. A token for jobs would appear in a stored log after `env` or `set -x`.
 So jobs get the paths of a separate client certificate. A job has the worker's user ID and could read a key file or
 `/proc/PID/environ`. The unit therefore takes the worker's token from a file that systemd reads as root; the worker removes it from
 its environment before it starts the supervisor, and clears its dumpable flag. A test runs such a job as an unprivileged user.
+
+## Remaining limits
+
+| Limit | Why it remains |
+| --- | --- |
+| Third-party clients do not check revocations | Their TLS code is not ours. Short-lived certificates would stop a cut-off site. |
+| A starting command or worker, or an empty node, accepts an older list | Without stored state it cannot tell that from a list that was never updated, and an expiry would stop a cut-off site. A running client used to forget revocations too, and now keeps them. |
+| A worker is trusted with its results | A job is any command, so nothing can verify its output. |
+| Status and positions show names and counts | Neither has a stream's name or content. Clients need the members to connect, and gapless positions to resume. |
+| Files are not encrypted | A site that boots unattended and cut off would need the key on the same board. That is a task for the disk or the bucket. |
+| The group can read a large output | Not by default: the worker creates the directory for its owner only. Workers with different user IDs need it to share one. |
+| One CA | Its replacement costs availability only. |
 
 ## Cost
 

@@ -214,3 +214,38 @@ Git has only the corrected version of each, so they were judged by reading and b
 | Node of another realm ID | Strict. It fails if any realm ID is accepted, and if an empty node joins on one answer. It now also requires a commit and the foreign node's unchanged ID. |
 | False damage flag | Too weak: it exempted added nodes forever. The exemption now ends at their first durable confirmation. The check catches an epoch that is sent before it is durable. |
 | Salvage from one survivor | Weaker than its first form: it adds a write and does not require that last event. It matches the limit in `docs/backup.md`, which concerns the loss of a majority. A new test requires every acknowledged event once the realm has been idle for 4 s, and fails without the idle write of the commit index. |
+
+## 2027-01-08: three rounds of seeds on separate machines
+
+- e6ebb12: 130,680 seeds, 11 failures, all errors of the checkers.
+- 94bada9: 100,096 passed, 4 failed. Two were data loss, also in the release: a deleted WAL file that held the last
+  entry left no gap and passed as a released file. `checkFold` now compares with the last summary. Two were liveness:
+  a recycled WAL file kept an invalid sector, so a later torn write looked like a damaged tail.
+- 03a9a2d: 101,497 passed, 3 failed. **Not explained, not fixed:**
+  - 9102001360 ([since fixed](recovery.md#a-higher-epoch-is-no-proof-of-a-rollback)), `TestRandomFaultsCombineRollbacksWithFullDisks`: false damage flag. site-2 boots twice as a copy,
+    catches up, leads, and is restarted; site-3 then reports a later state of its disk. It does not come from `checkFold`.
+  - 9101102358 and 9100802361, `TestReadersResumeAcrossRestoresAndResolvedForks`: a reader never gets the last
+    history; not every node gets whole mirrors. Both, and 3882970859 below, were [fixed later](restore-checks.md#three-rare-failures).
+
+Fault runs on separate machines at 94bada9: 18 of 20 clean. Not explained: with seed 3882970859 a named consumer
+stopped after a restore with `wrong_expected_version` (56 against 57); one soak with retention, storage nodes and
+groups did not finish its final replays, and a site logged `events_deleted` when shipping.
+
+## 2027-01-09: what a seed costs
+
+Three rounds on eight cores had no failure: 55,851 seeds at 9fc64ee, 12,299 after the [split of the core](core-structure.md), and 17,881 at 95adf03.
+That is short of 100,000 on one commit. Each test got the same CPU time, so three cheap ones have about three quarters of the seeds.
+The rates are from one process per core on a busy host. The pattern `RandomFaults` omitted the last two tests, so `make soak-simulation` no longer has a pattern.
+
+| Simulation | Seeds per core-second |
+| --- | --- |
+| Consensus alone; with rollbacks and full disks | 5.6; 3.2 |
+| Absent nodes with damage | 6.4 |
+| Fleet; with rollbacks and full disks; during an upgrade | 0.86; 0.77; 0.89 |
+| Exports | 1.2 |
+| Placed mirrors; archived mirrors | 0.66; 0.49 |
+| Deletion; with filtered copies | 0.25; 0.35 |
+| Restores and resolved forks; drain of storage nodes | 1.5; 1.0 |
+
+A round at 5c6ee76 passed 48,570 seeds before it was stopped, half of them for consensus alone and a fifth for absent nodes. Smaller rounds before it found
+a [leak at a relay](exports.md#two-faults-of-relays) and a [node that did not start](event-log-recovery.md#an-events-payload-kept-a-node-from-starting), both with filtered copies and deletion.

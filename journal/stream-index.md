@@ -32,7 +32,7 @@ collision would give a wrong version.
 
 ## Mirror indexing
 
-`go test ./internal/storage/index -run - -bench Mirrors -benchtime 200000000x`, 50,000 streams per mirror, index alone:
+`go test ./internal/log/index -run - -bench Mirrors -benchtime 200000000x`, 50,000 streams per mirror, index alone:
 
 | | CPU per event | Peak memory | Disk per event | Runs |
 | --- | --- | --- | --- | --- |
@@ -47,7 +47,7 @@ Half of the first version was three dependent cache misses per name: slot, offse
 
 ## Reads
 
-`go test ./internal/storage -run - -bench Log`, 3 million sensor events, up to eight goroutines per read. Ranges span
+`go test ./internal/log/indexedlog -run - -bench Log`, 3 million sensor events, up to eight goroutines per read. Ranges span
 runs at load averages from about 30 to 200.
 
 | Read | Time |
@@ -59,7 +59,7 @@ runs at load averages from about 30 to 200.
 | A filtered poll of the last ten events | 0.6–1.2 µs |
 | A stream with about one event in ten blocks | 15–44 µs per event |
 
-Neither posting lists nor header scans suit every prefix, so a search switches between them (`internal/storage/search.go`).
+Neither posting lists nor header scans suit every prefix, so a search switches between them (`internal/log/indexedlog/search.go`).
 Three first attempts were wrong:
 
 - A broad prefix merged 2,048 hot lists before giving up: 21.8 ms per page. It now gives up once matches are dense.

@@ -15,14 +15,14 @@ other goroutine, no other thread wakes.
 
 ## Changes
 
-1. **Raw socket calls** (`internal/socket`) for peers, links, gRPC and the Go client.
+1. **Raw socket calls** (`internal/base/socket`) for peers, links, gRPC and the Go client.
 2. **Inline sends.** The goroutine of a step writes small messages after it has released the mutex. TLS has no
    non-blocking write, so the socket below it keeps what the kernel refuses, and the link's goroutine flushes that.
 3. **Followers apply every 8 ms**, unless they have a proposal or a read barrier in progress. They defer only while a
    later entry is uncommitted, so no timer is needed. A subscriber or stale read on a busy follower sees events up to
    8 ms and one commit later.
 4. **The WAL write goes through io_uring**, as one `RWF_DSYNC` request that any step starts. Records above 64 KiB, file
-   switches, a full disk and systems without io_uring use the blocking goroutine.
+   switches, a full disk and systems without io_uring use the blocking goroutine. It was [later removed](removed-optimizations.md).
 
 Three runs of 3 s at 750/s on an idle 32-vCPU machine. The host was contended in the first, which is shown last.
 `experiments/commit-path/wake-ups.patch` has every variant.

@@ -11,7 +11,8 @@ mark the whole realm as damaged.
 | **One record per sync** | Only the last record can be torn. A valid record after an invalid one proves damage. |
 
 Recycled files contain old records, and event payloads can imitate one. Each use of a file has a random salt that starts
-every record, so neither counts. Damage to the very last record still looks torn; peers' witnessed index covers that.
+every record, so neither counts. Damage to the very last record still looked torn. I assumed that the peers' witnessed index
+covers that, which was wrong: see [lost WAL records](lost-wal-records.md).
 
 **Wrong guess.** I expected zeroing a file with 1 MiB writes to create large page cache folios and so slow later small
 syncs. `BenchmarkWrite` (400 B records, 5,000 each, alternating, lightly loaded machine): 155, 175, 178 µs after 4 KiB
@@ -22,7 +23,7 @@ would otherwise read a record that is not on the disk and acknowledge it.
 
 ## Review against Linux
 
-The WAL and `internal/vfs` were read against kernel sources of several versions: `io_uring/rw.c`, `io_submit_sqes`,
+The WAL and `internal/base/vfs` were read against kernel sources of several versions: `io_uring/rw.c`, `io_submit_sqes`,
 `fs/sync.c`, `generic_write_sync`, and parts of the write paths of ext4, XFS, Btrfs, FUSE and 9p.
 
 | Fault | Cause | Fix |

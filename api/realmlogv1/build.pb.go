@@ -234,6 +234,12 @@ type Job struct {
 	Labels         []string               `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty"`
 	Env            map[string]string      `protobuf:"bytes,12,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Schedule       *Schedule              `protobuf:"bytes,13,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Version        string                 `protobuf:"bytes,14,opt,name=version,proto3" json:"version,omitempty"`
+	CodeHash       string                 `protobuf:"bytes,17,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
+	Sources        []*JobSource           `protobuf:"bytes,18,rep,name=sources,proto3" json:"sources,omitempty"`
+	RebuildDelay   *durationpb.Duration   `protobuf:"bytes,19,opt,name=rebuild_delay,json=rebuildDelay,proto3" json:"rebuild_delay,omitempty"`
+	OptionalInputs []string               `protobuf:"bytes,20,rep,name=optional_inputs,json=optionalInputs,proto3" json:"optional_inputs,omitempty"`
+	OptionalAfter  *durationpb.Duration   `protobuf:"bytes,21,opt,name=optional_after,json=optionalAfter,proto3" json:"optional_after,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -359,6 +365,108 @@ func (x *Job) GetSchedule() *Schedule {
 	return nil
 }
 
+func (x *Job) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Job) GetCodeHash() string {
+	if x != nil {
+		return x.CodeHash
+	}
+	return ""
+}
+
+func (x *Job) GetSources() []*JobSource {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *Job) GetRebuildDelay() *durationpb.Duration {
+	if x != nil {
+		return x.RebuildDelay
+	}
+	return nil
+}
+
+func (x *Job) GetOptionalInputs() []string {
+	if x != nil {
+		return x.OptionalInputs
+	}
+	return nil
+}
+
+func (x *Job) GetOptionalAfter() *durationpb.Duration {
+	if x != nil {
+		return x.OptionalAfter
+	}
+	return nil
+}
+
+type JobSource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StreamPrefix  string                 `protobuf:"bytes,1,opt,name=stream_prefix,json=streamPrefix,proto3" json:"stream_prefix,omitempty"`
+	TimeField     string                 `protobuf:"bytes,2,opt,name=time_field,json=timeField,proto3" json:"time_field,omitempty"`
+	Partition     string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobSource) Reset() {
+	*x = JobSource{}
+	mi := &file_realmlogv1_build_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobSource) ProtoMessage() {}
+
+func (x *JobSource) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_build_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobSource.ProtoReflect.Descriptor instead.
+func (*JobSource) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *JobSource) GetStreamPrefix() string {
+	if x != nil {
+		return x.StreamPrefix
+	}
+	return ""
+}
+
+func (x *JobSource) GetTimeField() string {
+	if x != nil {
+		return x.TimeField
+	}
+	return ""
+}
+
+func (x *JobSource) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
 type Schedule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cron          string                 `protobuf:"bytes,1,opt,name=cron,proto3" json:"cron,omitempty"`
@@ -373,7 +481,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_realmlogv1_build_proto_msgTypes[4]
+	mi := &file_realmlogv1_build_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +493,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[4]
+	mi := &file_realmlogv1_build_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +506,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{4}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Schedule) GetCron() string {
@@ -444,30 +552,37 @@ func (x *Schedule) GetTtl() *durationpb.Duration {
 }
 
 type JobInfo struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Partition      string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	Command        []string               `protobuf:"bytes,3,rep,name=command,proto3" json:"command,omitempty"`
-	Inputs         []string               `protobuf:"bytes,4,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	Realms         []string               `protobuf:"bytes,5,rep,name=realms,proto3" json:"realms,omitempty"`
-	Timeout        *durationpb.Duration   `protobuf:"bytes,6,opt,name=timeout,proto3" json:"timeout,omitempty"`
-	MaxAttempts    int64                  `protobuf:"varint,7,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
-	RetryBackoff   *durationpb.Duration   `protobuf:"bytes,8,opt,name=retry_backoff,json=retryBackoff,proto3" json:"retry_backoff,omitempty"`
-	Priority       int64                  `protobuf:"varint,9,opt,name=priority,proto3" json:"priority,omitempty"`
-	MaxConcurrency int64                  `protobuf:"varint,10,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
-	Labels         []string               `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty"`
-	Env            map[string]string      `protobuf:"bytes,12,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Schedule       *Schedule              `protobuf:"bytes,13,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	Realm          string                 `protobuf:"bytes,14,opt,name=realm,proto3" json:"realm,omitempty"`
-	Version        int64                  `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
-	UpdatedAt      *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=updated_at,json=updatedAt,proto3" json:"updated_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Partition        string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Command          []string               `protobuf:"bytes,3,rep,name=command,proto3" json:"command,omitempty"`
+	Inputs           []string               `protobuf:"bytes,4,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Realms           []string               `protobuf:"bytes,5,rep,name=realms,proto3" json:"realms,omitempty"`
+	Timeout          *durationpb.Duration   `protobuf:"bytes,6,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	MaxAttempts      int64                  `protobuf:"varint,7,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
+	RetryBackoff     *durationpb.Duration   `protobuf:"bytes,8,opt,name=retry_backoff,json=retryBackoff,proto3" json:"retry_backoff,omitempty"`
+	Priority         int64                  `protobuf:"varint,9,opt,name=priority,proto3" json:"priority,omitempty"`
+	MaxConcurrency   int64                  `protobuf:"varint,10,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
+	Labels           []string               `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty"`
+	Env              map[string]string      `protobuf:"bytes,12,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Schedule         *Schedule              `protobuf:"bytes,13,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Realm            string                 `protobuf:"bytes,14,opt,name=realm,proto3" json:"realm,omitempty"`
+	Version          int64                  `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
+	UpdatedAt        *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=updated_at,json=updatedAt,proto3" json:"updated_at,omitempty"`
+	CodeHash         string                 `protobuf:"bytes,17,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
+	Sources          []*JobSource           `protobuf:"bytes,18,rep,name=sources,proto3" json:"sources,omitempty"`
+	RebuildDelay     *durationpb.Duration   `protobuf:"bytes,19,opt,name=rebuild_delay,json=rebuildDelay,proto3" json:"rebuild_delay,omitempty"`
+	OptionalInputs   []string               `protobuf:"bytes,20,rep,name=optional_inputs,json=optionalInputs,proto3" json:"optional_inputs,omitempty"`
+	OptionalAfter    *durationpb.Duration   `protobuf:"bytes,21,opt,name=optional_after,json=optionalAfter,proto3" json:"optional_after,omitempty"`
+	CodeVersion      string                 `protobuf:"bytes,22,opt,name=code_version,json=codeVersion,proto3" json:"code_version,omitempty"`
+	RebuildRequested bool                   `protobuf:"varint,23,opt,name=rebuild_requested,json=rebuildRequested,proto3" json:"rebuild_requested,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobInfo) Reset() {
 	*x = JobInfo{}
-	mi := &file_realmlogv1_build_proto_msgTypes[5]
+	mi := &file_realmlogv1_build_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +594,7 @@ func (x *JobInfo) String() string {
 func (*JobInfo) ProtoMessage() {}
 
 func (x *JobInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[5]
+	mi := &file_realmlogv1_build_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +607,7 @@ func (x *JobInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobInfo.ProtoReflect.Descriptor instead.
 func (*JobInfo) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{5}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobInfo) GetName() string {
@@ -607,6 +722,55 @@ func (x *JobInfo) GetUpdatedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *JobInfo) GetCodeHash() string {
+	if x != nil {
+		return x.CodeHash
+	}
+	return ""
+}
+
+func (x *JobInfo) GetSources() []*JobSource {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *JobInfo) GetRebuildDelay() *durationpb.Duration {
+	if x != nil {
+		return x.RebuildDelay
+	}
+	return nil
+}
+
+func (x *JobInfo) GetOptionalInputs() []string {
+	if x != nil {
+		return x.OptionalInputs
+	}
+	return nil
+}
+
+func (x *JobInfo) GetOptionalAfter() *durationpb.Duration {
+	if x != nil {
+		return x.OptionalAfter
+	}
+	return nil
+}
+
+func (x *JobInfo) GetCodeVersion() string {
+	if x != nil {
+		return x.CodeVersion
+	}
+	return ""
+}
+
+func (x *JobInfo) GetRebuildRequested() bool {
+	if x != nil {
+		return x.RebuildRequested
+	}
+	return false
+}
+
 type JobList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Jobs          []*JobInfo             `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
@@ -617,7 +781,7 @@ type JobList struct {
 
 func (x *JobList) Reset() {
 	*x = JobList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[6]
+	mi := &file_realmlogv1_build_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +793,7 @@ func (x *JobList) String() string {
 func (*JobList) ProtoMessage() {}
 
 func (x *JobList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[6]
+	mi := &file_realmlogv1_build_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +806,7 @@ func (x *JobList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobList.ProtoReflect.Descriptor instead.
 func (*JobList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{6}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JobList) GetJobs() []*JobInfo {
@@ -663,13 +827,14 @@ type ApplyJobsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Code          []byte                 `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ApplyJobsRequest) Reset() {
 	*x = ApplyJobsRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[7]
+	mi := &file_realmlogv1_build_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +846,7 @@ func (x *ApplyJobsRequest) String() string {
 func (*ApplyJobsRequest) ProtoMessage() {}
 
 func (x *ApplyJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[7]
+	mi := &file_realmlogv1_build_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +859,7 @@ func (x *ApplyJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyJobsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyJobsRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{7}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ApplyJobsRequest) GetJobs() []*Job {
@@ -711,6 +876,13 @@ func (x *ApplyJobsRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *ApplyJobsRequest) GetCode() []byte {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
 type JobRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -720,7 +892,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[8]
+	mi := &file_realmlogv1_build_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +904,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[8]
+	mi := &file_realmlogv1_build_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +917,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{8}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JobRequest) GetName() string {
@@ -765,7 +937,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_realmlogv1_build_proto_msgTypes[9]
+	mi := &file_realmlogv1_build_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +949,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[9]
+	mi := &file_realmlogv1_build_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +962,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{9}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Instance) GetPartition() string {
@@ -818,7 +990,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_realmlogv1_build_proto_msgTypes[10]
+	mi := &file_realmlogv1_build_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1002,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[10]
+	mi := &file_realmlogv1_build_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1015,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{10}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Output) GetSizeBytes() int64 {
@@ -875,13 +1047,14 @@ type OutputContent struct {
 	Sha256        string                 `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Uri           string                 `protobuf:"bytes,5,opt,name=uri,proto3" json:"uri,omitempty"`
 	Data          []byte                 `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	Outdated      string                 `protobuf:"bytes,7,opt,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutputContent) Reset() {
 	*x = OutputContent{}
-	mi := &file_realmlogv1_build_proto_msgTypes[11]
+	mi := &file_realmlogv1_build_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1066,7 @@ func (x *OutputContent) String() string {
 func (*OutputContent) ProtoMessage() {}
 
 func (x *OutputContent) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[11]
+	mi := &file_realmlogv1_build_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1079,7 @@ func (x *OutputContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputContent.ProtoReflect.Descriptor instead.
 func (*OutputContent) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{11}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OutputContent) GetPartition() string {
@@ -951,16 +1124,24 @@ func (x *OutputContent) GetData() []byte {
 	return nil
 }
 
+func (x *OutputContent) GetOutdated() string {
+	if x != nil {
+		return x.Outdated
+	}
+	return ""
+}
+
 type PartitionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	LastGood      bool                   `protobuf:"varint,2,opt,name=last_good,json=lastGood,proto3" json:"last_good,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[12]
+	mi := &file_realmlogv1_build_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1153,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[12]
+	mi := &file_realmlogv1_build_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1166,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{12}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PartitionRequest) GetPartition() string {
@@ -995,10 +1176,17 @@ func (x *PartitionRequest) GetPartition() string {
 	return ""
 }
 
+func (x *PartitionRequest) GetLastGood() bool {
+	if x != nil {
+		return x.LastGood
+	}
+	return false
+}
+
 type Partition struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	// One of missing, building, built, failed, tainted.
+	// One of missing, building, built, failed, tainted, stale.
 	State              string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Job                string                 `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
 	RunId              string                 `protobuf:"bytes,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -1008,13 +1196,15 @@ type Partition struct {
 	Inputs             []*Instance            `protobuf:"bytes,8,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	Consumers          []*Instance            `protobuf:"bytes,9,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	ConsumersTruncated bool                   `protobuf:"varint,10,opt,name=consumers_truncated,json=consumersTruncated,proto3" json:"consumers_truncated,omitempty"`
+	CodeVersion        string                 `protobuf:"bytes,11,opt,name=code_version,json=codeVersion,proto3" json:"code_version,omitempty"`
+	OmittedInputs      []string               `protobuf:"bytes,12,rep,name=omitted_inputs,json=omittedInputs,proto3" json:"omitted_inputs,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_realmlogv1_build_proto_msgTypes[13]
+	mi := &file_realmlogv1_build_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1216,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[13]
+	mi := &file_realmlogv1_build_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1229,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{13}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Partition) GetPartition() string {
@@ -1112,6 +1302,20 @@ func (x *Partition) GetConsumersTruncated() bool {
 	return false
 }
 
+func (x *Partition) GetCodeVersion() string {
+	if x != nil {
+		return x.CodeVersion
+	}
+	return ""
+}
+
+func (x *Partition) GetOmittedInputs() []string {
+	if x != nil {
+		return x.OmittedInputs
+	}
+	return nil
+}
+
 type PartitionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partitions    []*Partition           `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
@@ -1122,7 +1326,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[14]
+	mi := &file_realmlogv1_build_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1338,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[14]
+	mi := &file_realmlogv1_build_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1351,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{14}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartitionList) GetPartitions() []*Partition {
@@ -1177,7 +1381,7 @@ type CreateTaintRequest struct {
 
 func (x *CreateTaintRequest) Reset() {
 	*x = CreateTaintRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[15]
+	mi := &file_realmlogv1_build_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1393,7 @@ func (x *CreateTaintRequest) String() string {
 func (*CreateTaintRequest) ProtoMessage() {}
 
 func (x *CreateTaintRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[15]
+	mi := &file_realmlogv1_build_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1406,7 @@ func (x *CreateTaintRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTaintRequest.ProtoReflect.Descriptor instead.
 func (*CreateTaintRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{15}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateTaintRequest) GetId() string {
@@ -1246,19 +1450,20 @@ type Taint struct {
 	Realm     string                 `protobuf:"bytes,2,opt,name=realm,proto3" json:"realm,omitempty"`
 	Partition string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Reason    string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	// One of pending, applied, preview.
+	// One of pending, applied, failed, preview.
 	State               string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	PendingDelivery     bool                   `protobuf:"varint,6,opt,name=pending_delivery,json=pendingDelivery,proto3" json:"pending_delivery,omitempty"`
 	Partitions          []string               `protobuf:"bytes,7,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	CreatedAt           *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	PartitionsTruncated bool                   `protobuf:"varint,9,opt,name=partitions_truncated,json=partitionsTruncated,proto3" json:"partitions_truncated,omitempty"`
+	Message             string                 `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Taint) Reset() {
 	*x = Taint{}
-	mi := &file_realmlogv1_build_proto_msgTypes[16]
+	mi := &file_realmlogv1_build_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1475,7 @@ func (x *Taint) String() string {
 func (*Taint) ProtoMessage() {}
 
 func (x *Taint) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[16]
+	mi := &file_realmlogv1_build_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1488,7 @@ func (x *Taint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taint.ProtoReflect.Descriptor instead.
 func (*Taint) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{16}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Taint) GetId() string {
@@ -1349,6 +1554,13 @@ func (x *Taint) GetPartitionsTruncated() bool {
 	return false
 }
 
+func (x *Taint) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 type TaintList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Taints        []*Taint               `protobuf:"bytes,1,rep,name=taints,proto3" json:"taints,omitempty"`
@@ -1359,7 +1571,7 @@ type TaintList struct {
 
 func (x *TaintList) Reset() {
 	*x = TaintList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[17]
+	mi := &file_realmlogv1_build_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1583,7 @@ func (x *TaintList) String() string {
 func (*TaintList) ProtoMessage() {}
 
 func (x *TaintList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[17]
+	mi := &file_realmlogv1_build_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1596,7 @@ func (x *TaintList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaintList.ProtoReflect.Descriptor instead.
 func (*TaintList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{17}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TaintList) GetTaints() []*Taint {
@@ -1430,7 +1642,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_realmlogv1_build_proto_msgTypes[18]
+	mi := &file_realmlogv1_build_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1654,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[18]
+	mi := &file_realmlogv1_build_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1667,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{18}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Run) GetId() string {
@@ -1608,7 +1820,7 @@ type RunList struct {
 
 func (x *RunList) Reset() {
 	*x = RunList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[19]
+	mi := &file_realmlogv1_build_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1832,7 @@ func (x *RunList) String() string {
 func (*RunList) ProtoMessage() {}
 
 func (x *RunList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[19]
+	mi := &file_realmlogv1_build_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1845,7 @@ func (x *RunList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunList.ProtoReflect.Descriptor instead.
 func (*RunList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{19}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RunList) GetRuns() []*Run {
@@ -1661,7 +1873,7 @@ type RunLogsRequest struct {
 
 func (x *RunLogsRequest) Reset() {
 	*x = RunLogsRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[20]
+	mi := &file_realmlogv1_build_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1885,7 @@ func (x *RunLogsRequest) String() string {
 func (*RunLogsRequest) ProtoMessage() {}
 
 func (x *RunLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[20]
+	mi := &file_realmlogv1_build_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1898,7 @@ func (x *RunLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunLogsRequest.ProtoReflect.Descriptor instead.
 func (*RunLogsRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{20}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RunLogsRequest) GetId() string {
@@ -1721,7 +1933,7 @@ type RunLogs struct {
 
 func (x *RunLogs) Reset() {
 	*x = RunLogs{}
-	mi := &file_realmlogv1_build_proto_msgTypes[21]
+	mi := &file_realmlogv1_build_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1945,7 @@ func (x *RunLogs) String() string {
 func (*RunLogs) ProtoMessage() {}
 
 func (x *RunLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[21]
+	mi := &file_realmlogv1_build_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1958,7 @@ func (x *RunLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunLogs.ProtoReflect.Descriptor instead.
 func (*RunLogs) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{21}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RunLogs) GetData() []byte {
@@ -1774,19 +1986,20 @@ type Worker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Realm string                 `protobuf:"bytes,2,opt,name=realm,proto3" json:"realm,omitempty"`
-	// One of ready, draining, drained, lost, stopped.
-	State         string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	Slots         int64                  `protobuf:"varint,4,opt,name=slots,proto3" json:"slots,omitempty"`
-	Labels        []string               `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty"`
-	RegisteredAt  *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
-	LiveRunCount  *int64                 `protobuf:"varint,7,opt,name=live_run_count,json=liveRunCount,proto3,oneof" json:"live_run_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// One of ready, draining, drained, quarantined, lost, stopped.
+	State            string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Slots            int64                  `protobuf:"varint,4,opt,name=slots,proto3" json:"slots,omitempty"`
+	Labels           []string               `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty"`
+	RegisteredAt     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=registered_at,json=registeredAt,proto3" json:"registered_at,omitempty"`
+	LiveRunCount     *int64                 `protobuf:"varint,7,opt,name=live_run_count,json=liveRunCount,proto3,oneof" json:"live_run_count,omitempty"`
+	QuarantineReason string                 `protobuf:"bytes,8,opt,name=quarantine_reason,json=quarantineReason,proto3" json:"quarantine_reason,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_realmlogv1_build_proto_msgTypes[22]
+	mi := &file_realmlogv1_build_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +2011,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[22]
+	mi := &file_realmlogv1_build_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +2024,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{22}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Worker) GetName() string {
@@ -1863,6 +2076,13 @@ func (x *Worker) GetLiveRunCount() int64 {
 	return 0
 }
 
+func (x *Worker) GetQuarantineReason() string {
+	if x != nil {
+		return x.QuarantineReason
+	}
+	return ""
+}
+
 type WorkerList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workers       []*Worker              `protobuf:"bytes,1,rep,name=workers,proto3" json:"workers,omitempty"`
@@ -1873,7 +2093,7 @@ type WorkerList struct {
 
 func (x *WorkerList) Reset() {
 	*x = WorkerList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[23]
+	mi := &file_realmlogv1_build_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2105,7 @@ func (x *WorkerList) String() string {
 func (*WorkerList) ProtoMessage() {}
 
 func (x *WorkerList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[23]
+	mi := &file_realmlogv1_build_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2118,7 @@ func (x *WorkerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerList.ProtoReflect.Descriptor instead.
 func (*WorkerList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{23}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WorkerList) GetWorkers() []*Worker {
@@ -1925,7 +2145,7 @@ type DrainWorkerRequest struct {
 
 func (x *DrainWorkerRequest) Reset() {
 	*x = DrainWorkerRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[24]
+	mi := &file_realmlogv1_build_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2157,7 @@ func (x *DrainWorkerRequest) String() string {
 func (*DrainWorkerRequest) ProtoMessage() {}
 
 func (x *DrainWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[24]
+	mi := &file_realmlogv1_build_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2170,7 @@ func (x *DrainWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainWorkerRequest.ProtoReflect.Descriptor instead.
 func (*DrainWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{24}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DrainWorkerRequest) GetName() string {
@@ -1967,6 +2187,94 @@ func (x *DrainWorkerRequest) GetResume() bool {
 	return false
 }
 
+type RenewWorkerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewWorkerRequest) Reset() {
+	*x = RenewWorkerRequest{}
+	mi := &file_realmlogv1_build_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewWorkerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewWorkerRequest) ProtoMessage() {}
+
+func (x *RenewWorkerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_build_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewWorkerRequest.ProtoReflect.Descriptor instead.
+func (*RenewWorkerRequest) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RenewWorkerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type WorkerRenewal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Interval      *durationpb.Duration   `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerRenewal) Reset() {
+	*x = WorkerRenewal{}
+	mi := &file_realmlogv1_build_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerRenewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerRenewal) ProtoMessage() {}
+
+func (x *WorkerRenewal) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_build_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerRenewal.ProtoReflect.Descriptor instead.
+func (*WorkerRenewal) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *WorkerRenewal) GetInterval() *durationpb.Duration {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
 type CreateWantRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1979,7 +2287,7 @@ type CreateWantRequest struct {
 
 func (x *CreateWantRequest) Reset() {
 	*x = CreateWantRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[25]
+	mi := &file_realmlogv1_build_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2299,7 @@ func (x *CreateWantRequest) String() string {
 func (*CreateWantRequest) ProtoMessage() {}
 
 func (x *CreateWantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[25]
+	mi := &file_realmlogv1_build_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2312,7 @@ func (x *CreateWantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateWantRequest.ProtoReflect.Descriptor instead.
 func (*CreateWantRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{25}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateWantRequest) GetId() string {
@@ -2057,7 +2365,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_realmlogv1_build_proto_msgTypes[26]
+	mi := &file_realmlogv1_build_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2377,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[26]
+	mi := &file_realmlogv1_build_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2390,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{26}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Want) GetId() string {
@@ -2186,7 +2494,7 @@ type WantList struct {
 
 func (x *WantList) Reset() {
 	*x = WantList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[27]
+	mi := &file_realmlogv1_build_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2506,7 @@ func (x *WantList) String() string {
 func (*WantList) ProtoMessage() {}
 
 func (x *WantList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[27]
+	mi := &file_realmlogv1_build_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2519,7 @@ func (x *WantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantList.ProtoReflect.Descriptor instead.
 func (*WantList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{27}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WantList) GetWants() []*Want {
@@ -2230,7 +2538,7 @@ func (x *WantList) GetNext() string {
 
 type Blocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of input, slot, no_worker, concurrency_limit, retry_backoff, running, failed, no_job, pending_delivery, scheduler.
+	// One of input, slot, no_worker, concurrency_limit, retry_backoff, running, failed, no_job, pending_delivery, clock, scheduler.
 	Kind          string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Partition     string `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	Depth         int64  `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
@@ -2242,7 +2550,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_realmlogv1_build_proto_msgTypes[28]
+	mi := &file_realmlogv1_build_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2562,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[28]
+	mi := &file_realmlogv1_build_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2575,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{28}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Blocker) GetKind() string {
@@ -2316,7 +2624,7 @@ type WantExplanation struct {
 
 func (x *WantExplanation) Reset() {
 	*x = WantExplanation{}
-	mi := &file_realmlogv1_build_proto_msgTypes[29]
+	mi := &file_realmlogv1_build_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2636,7 @@ func (x *WantExplanation) String() string {
 func (*WantExplanation) ProtoMessage() {}
 
 func (x *WantExplanation) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[29]
+	mi := &file_realmlogv1_build_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2649,7 @@ func (x *WantExplanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantExplanation.ProtoReflect.Descriptor instead.
 func (*WantExplanation) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{29}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WantExplanation) GetWant() *Want {
@@ -2378,7 +2686,7 @@ type CreateBackfillRequest struct {
 
 func (x *CreateBackfillRequest) Reset() {
 	*x = CreateBackfillRequest{}
-	mi := &file_realmlogv1_build_proto_msgTypes[30]
+	mi := &file_realmlogv1_build_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2698,7 @@ func (x *CreateBackfillRequest) String() string {
 func (*CreateBackfillRequest) ProtoMessage() {}
 
 func (x *CreateBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[30]
+	mi := &file_realmlogv1_build_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2711,7 @@ func (x *CreateBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackfillRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{30}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateBackfillRequest) GetId() string {
@@ -2465,7 +2773,7 @@ type Backfill struct {
 
 func (x *Backfill) Reset() {
 	*x = Backfill{}
-	mi := &file_realmlogv1_build_proto_msgTypes[31]
+	mi := &file_realmlogv1_build_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2785,7 @@ func (x *Backfill) String() string {
 func (*Backfill) ProtoMessage() {}
 
 func (x *Backfill) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[31]
+	mi := &file_realmlogv1_build_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2798,7 @@ func (x *Backfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backfill.ProtoReflect.Descriptor instead.
 func (*Backfill) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{31}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Backfill) GetId() string {
@@ -2601,7 +2909,7 @@ type BackfillList struct {
 
 func (x *BackfillList) Reset() {
 	*x = BackfillList{}
-	mi := &file_realmlogv1_build_proto_msgTypes[32]
+	mi := &file_realmlogv1_build_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2921,7 @@ func (x *BackfillList) String() string {
 func (*BackfillList) ProtoMessage() {}
 
 func (x *BackfillList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_build_proto_msgTypes[32]
+	mi := &file_realmlogv1_build_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2934,7 @@ func (x *BackfillList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillList.ProtoReflect.Descriptor instead.
 func (*BackfillList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_build_proto_rawDescGZIP(), []int{32}
+	return file_realmlogv1_build_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BackfillList) GetBackfills() []*Backfill {
@@ -2662,7 +2970,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x10partition_prefix\x18\x04 \x01(\tR\x0fpartitionPrefix\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\x03R\x05limit\x12\x16\n" +
-	"\x06source\x18\a \x01(\tR\x06source\"\x8e\x04\n" +
+	"\x06source\x18\a \x01(\tR\x06source\"\xa2\x06\n" +
 	"\x03Job\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x18\n" +
@@ -2677,17 +2985,28 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	" \x01(\x03R\x0emaxConcurrency\x12\x16\n" +
 	"\x06labels\x18\v \x03(\tR\x06labels\x12+\n" +
 	"\x03env\x18\f \x03(\v2\x19.realmlog.v1.Job.EnvEntryR\x03env\x121\n" +
-	"\bschedule\x18\r \x01(\v2\x15.realmlog.v1.ScheduleR\bschedule\x1a6\n" +
+	"\bschedule\x18\r \x01(\v2\x15.realmlog.v1.ScheduleR\bschedule\x12\x18\n" +
+	"\aversion\x18\x0e \x01(\tR\aversion\x12\x1b\n" +
+	"\tcode_hash\x18\x11 \x01(\tR\bcodeHash\x120\n" +
+	"\asources\x18\x12 \x03(\v2\x16.realmlog.v1.JobSourceR\asources\x12>\n" +
+	"\rrebuild_delay\x18\x13 \x01(\v2\x19.google.protobuf.DurationR\frebuildDelay\x12'\n" +
+	"\x0foptional_inputs\x18\x14 \x03(\tR\x0eoptionalInputs\x12@\n" +
+	"\x0eoptional_after\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\roptionalAfter\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd4\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"m\n" +
+	"\tJobSource\x12#\n" +
+	"\rstream_prefix\x18\x01 \x01(\tR\fstreamPrefix\x12\x1d\n" +
+	"\n" +
+	"time_field\x18\x02 \x01(\tR\ttimeField\x12\x1c\n" +
+	"\tpartition\x18\x03 \x01(\tR\tpartition\"\xd4\x01\n" +
 	"\bSchedule\x12\x12\n" +
 	"\x04cron\x18\x01 \x01(\tR\x04cron\x12\x1b\n" +
 	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\tR\tpartition\x121\n" +
 	"\x06offset\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x06offset\x12\x19\n" +
 	"\bcatch_up\x18\x05 \x01(\x03R\acatchUp\x12+\n" +
-	"\x03ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\x81\x05\n" +
+	"\x03ttl\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\xcb\a\n" +
 	"\aJobInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x18\n" +
@@ -2706,16 +3025,24 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x05realm\x18\x0e \x01(\tR\x05realm\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\x03R\aversion\x129\n" +
 	"\n" +
-	"updated_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\tupdatedAt\x1a6\n" +
+	"updated_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\tupdatedAt\x12\x1b\n" +
+	"\tcode_hash\x18\x11 \x01(\tR\bcodeHash\x120\n" +
+	"\asources\x18\x12 \x03(\v2\x16.realmlog.v1.JobSourceR\asources\x12>\n" +
+	"\rrebuild_delay\x18\x13 \x01(\v2\x19.google.protobuf.DurationR\frebuildDelay\x12'\n" +
+	"\x0foptional_inputs\x18\x14 \x03(\tR\x0eoptionalInputs\x12@\n" +
+	"\x0eoptional_after\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\roptionalAfter\x12!\n" +
+	"\fcode_version\x18\x16 \x01(\tR\vcodeVersion\x12+\n" +
+	"\x11rebuild_requested\x18\x17 \x01(\bR\x10rebuildRequested\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"G\n" +
 	"\aJobList\x12(\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x14.realmlog.v1.JobInfoR\x04jobs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"Q\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"e\n" +
 	"\x10ApplyJobsRequest\x12$\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x10.realmlog.v1.JobR\x04jobs\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\" \n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x12\n" +
+	"\x04code\x18\x03 \x01(\fR\x04code\" \n" +
 	"\n" +
 	"JobRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"?\n" +
@@ -2726,7 +3053,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x10\n" +
-	"\x03uri\x18\x03 \x01(\tR\x03uri\"\xa1\x01\n" +
+	"\x03uri\x18\x03 \x01(\tR\x03uri\"\xbd\x01\n" +
 	"\rOutputContent\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12\x1d\n" +
@@ -2734,9 +3061,11 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x16\n" +
 	"\x06sha256\x18\x04 \x01(\tR\x06sha256\x12\x10\n" +
 	"\x03uri\x18\x05 \x01(\tR\x03uri\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"0\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1a\n" +
+	"\boutdated\x18\a \x01(\tR\boutdated\"M\n" +
 	"\x10PartitionRequest\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\tR\tpartition\"\xff\x02\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x1b\n" +
+	"\tlast_good\x18\x02 \x01(\bR\blastGood\"\xc9\x03\n" +
 	"\tPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x10\n" +
@@ -2749,7 +3078,9 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x06inputs\x18\b \x03(\v2\x15.realmlog.v1.InstanceR\x06inputs\x123\n" +
 	"\tconsumers\x18\t \x03(\v2\x15.realmlog.v1.InstanceR\tconsumers\x12/\n" +
 	"\x13consumers_truncated\x18\n" +
-	" \x01(\bR\x12consumersTruncated\"[\n" +
+	" \x01(\bR\x12consumersTruncated\x12!\n" +
+	"\fcode_version\x18\v \x01(\tR\vcodeVersion\x12%\n" +
+	"\x0eomitted_inputs\x18\f \x03(\tR\romittedInputs\"[\n" +
 	"\rPartitionList\x126\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x16.realmlog.v1.PartitionR\n" +
@@ -2761,7 +3092,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
 	"no_rebuild\x18\x04 \x01(\bR\tnoRebuild\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xb2\x02\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xcc\x02\n" +
 	"\x05Taint\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x1c\n" +
@@ -2774,7 +3105,9 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"partitions\x129\n" +
 	"\n" +
 	"created_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x121\n" +
-	"\x14partitions_truncated\x18\t \x01(\bR\x13partitionsTruncated\"K\n" +
+	"\x14partitions_truncated\x18\t \x01(\bR\x13partitionsTruncated\x12\x18\n" +
+	"\amessage\x18\n" +
+	" \x01(\tR\amessage\"K\n" +
 	"\tTaintList\x12*\n" +
 	"\x06taints\x18\x01 \x03(\v2\x12.realmlog.v1.TaintR\x06taints\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\xcb\x05\n" +
@@ -2812,7 +3145,7 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\aRunLogs\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x03R\x04next\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\bR\x03end\"\xf5\x01\n" +
+	"\x03end\x18\x03 \x01(\bR\x03end\"\xa2\x02\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05realm\x18\x02 \x01(\tR\x05realm\x12\x14\n" +
@@ -2820,7 +3153,8 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x05slots\x18\x04 \x01(\x03R\x05slots\x12\x16\n" +
 	"\x06labels\x18\x05 \x03(\tR\x06labels\x12?\n" +
 	"\rregistered_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\fregisteredAt\x12)\n" +
-	"\x0elive_run_count\x18\a \x01(\x03H\x00R\fliveRunCount\x88\x01\x01B\x11\n" +
+	"\x0elive_run_count\x18\a \x01(\x03H\x00R\fliveRunCount\x88\x01\x01\x12+\n" +
+	"\x11quarantine_reason\x18\b \x01(\tR\x10quarantineReasonB\x11\n" +
 	"\x0f_live_run_count\"O\n" +
 	"\n" +
 	"WorkerList\x12-\n" +
@@ -2828,7 +3162,11 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"@\n" +
 	"\x12DrainWorkerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06resume\x18\x02 \x01(\bR\x06resume\"\x8a\x01\n" +
+	"\x06resume\x18\x02 \x01(\bR\x06resume\"(\n" +
+	"\x12RenewWorkerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"F\n" +
+	"\rWorkerRenewal\x125\n" +
+	"\binterval\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\binterval\"\x8a\x01\n" +
 	"\x11CreateWantRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x1a\n" +
@@ -2891,10 +3229,12 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\amessage\x18\x0e \x01(\tR\amessage\"W\n" +
 	"\fBackfillList\x123\n" +
 	"\tbackfills\x18\x01 \x03(\v2\x15.realmlog.v1.BackfillR\tbackfills\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next2\xf6\f\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next2\xff\r\n" +
 	"\x06Builds\x12@\n" +
 	"\tApplyJobs\x12\x1d.realmlog.v1.ApplyJobsRequest\x1a\x14.realmlog.v1.JobList\x12:\n" +
-	"\tDeleteJob\x12\x17.realmlog.v1.JobRequest\x1a\x14.realmlog.v1.JobInfo\x127\n" +
+	"\tDeleteJob\x12\x17.realmlog.v1.JobRequest\x1a\x14.realmlog.v1.JobInfo\x12;\n" +
+	"\n" +
+	"RebuildJob\x12\x17.realmlog.v1.JobRequest\x1a\x14.realmlog.v1.JobInfo\x127\n" +
 	"\x06GetJob\x12\x17.realmlog.v1.JobRequest\x1a\x14.realmlog.v1.JobInfo\x12?\n" +
 	"\bListJobs\x12\x1d.realmlog.v1.BuildListRequest\x1a\x14.realmlog.v1.JobList\x12?\n" +
 	"\n" +
@@ -2921,7 +3261,8 @@ const file_realmlogv1_build_proto_rawDesc = "" +
 	"\x0eCancelBackfill\x12\x1a.realmlog.v1.CancelRequest\x1a\x15.realmlog.v1.Backfill\x12I\n" +
 	"\rListBackfills\x12\x1d.realmlog.v1.BuildListRequest\x1a\x19.realmlog.v1.BackfillList\x12E\n" +
 	"\vListWorkers\x12\x1d.realmlog.v1.BuildListRequest\x1a\x17.realmlog.v1.WorkerList\x12C\n" +
-	"\vDrainWorker\x12\x1f.realmlog.v1.DrainWorkerRequest\x1a\x13.realmlog.v1.WorkerB,Z*github.com/kolvana/realmlog/api/realmlogv1b\x06proto3"
+	"\vDrainWorker\x12\x1f.realmlog.v1.DrainWorkerRequest\x1a\x13.realmlog.v1.Worker\x12J\n" +
+	"\vRenewWorker\x12\x1f.realmlog.v1.RenewWorkerRequest\x1a\x1a.realmlog.v1.WorkerRenewalB,Z*github.com/kolvana/realmlog/api/realmlogv1b\x06proto3"
 
 var (
 	file_realmlogv1_build_proto_rawDescOnce sync.Once
@@ -2935,141 +3276,155 @@ func file_realmlogv1_build_proto_rawDescGZIP() []byte {
 	return file_realmlogv1_build_proto_rawDescData
 }
 
-var file_realmlogv1_build_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_realmlogv1_build_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_realmlogv1_build_proto_goTypes = []any{
 	(*GetRequest)(nil),            // 0: realmlog.v1.GetRequest
 	(*CancelRequest)(nil),         // 1: realmlog.v1.CancelRequest
 	(*BuildListRequest)(nil),      // 2: realmlog.v1.BuildListRequest
 	(*Job)(nil),                   // 3: realmlog.v1.Job
-	(*Schedule)(nil),              // 4: realmlog.v1.Schedule
-	(*JobInfo)(nil),               // 5: realmlog.v1.JobInfo
-	(*JobList)(nil),               // 6: realmlog.v1.JobList
-	(*ApplyJobsRequest)(nil),      // 7: realmlog.v1.ApplyJobsRequest
-	(*JobRequest)(nil),            // 8: realmlog.v1.JobRequest
-	(*Instance)(nil),              // 9: realmlog.v1.Instance
-	(*Output)(nil),                // 10: realmlog.v1.Output
-	(*OutputContent)(nil),         // 11: realmlog.v1.OutputContent
-	(*PartitionRequest)(nil),      // 12: realmlog.v1.PartitionRequest
-	(*Partition)(nil),             // 13: realmlog.v1.Partition
-	(*PartitionList)(nil),         // 14: realmlog.v1.PartitionList
-	(*CreateTaintRequest)(nil),    // 15: realmlog.v1.CreateTaintRequest
-	(*Taint)(nil),                 // 16: realmlog.v1.Taint
-	(*TaintList)(nil),             // 17: realmlog.v1.TaintList
-	(*Run)(nil),                   // 18: realmlog.v1.Run
-	(*RunList)(nil),               // 19: realmlog.v1.RunList
-	(*RunLogsRequest)(nil),        // 20: realmlog.v1.RunLogsRequest
-	(*RunLogs)(nil),               // 21: realmlog.v1.RunLogs
-	(*Worker)(nil),                // 22: realmlog.v1.Worker
-	(*WorkerList)(nil),            // 23: realmlog.v1.WorkerList
-	(*DrainWorkerRequest)(nil),    // 24: realmlog.v1.DrainWorkerRequest
-	(*CreateWantRequest)(nil),     // 25: realmlog.v1.CreateWantRequest
-	(*Want)(nil),                  // 26: realmlog.v1.Want
-	(*WantList)(nil),              // 27: realmlog.v1.WantList
-	(*Blocker)(nil),               // 28: realmlog.v1.Blocker
-	(*WantExplanation)(nil),       // 29: realmlog.v1.WantExplanation
-	(*CreateBackfillRequest)(nil), // 30: realmlog.v1.CreateBackfillRequest
-	(*Backfill)(nil),              // 31: realmlog.v1.Backfill
-	(*BackfillList)(nil),          // 32: realmlog.v1.BackfillList
-	nil,                           // 33: realmlog.v1.Job.EnvEntry
-	nil,                           // 34: realmlog.v1.JobInfo.EnvEntry
-	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
+	(*JobSource)(nil),             // 4: realmlog.v1.JobSource
+	(*Schedule)(nil),              // 5: realmlog.v1.Schedule
+	(*JobInfo)(nil),               // 6: realmlog.v1.JobInfo
+	(*JobList)(nil),               // 7: realmlog.v1.JobList
+	(*ApplyJobsRequest)(nil),      // 8: realmlog.v1.ApplyJobsRequest
+	(*JobRequest)(nil),            // 9: realmlog.v1.JobRequest
+	(*Instance)(nil),              // 10: realmlog.v1.Instance
+	(*Output)(nil),                // 11: realmlog.v1.Output
+	(*OutputContent)(nil),         // 12: realmlog.v1.OutputContent
+	(*PartitionRequest)(nil),      // 13: realmlog.v1.PartitionRequest
+	(*Partition)(nil),             // 14: realmlog.v1.Partition
+	(*PartitionList)(nil),         // 15: realmlog.v1.PartitionList
+	(*CreateTaintRequest)(nil),    // 16: realmlog.v1.CreateTaintRequest
+	(*Taint)(nil),                 // 17: realmlog.v1.Taint
+	(*TaintList)(nil),             // 18: realmlog.v1.TaintList
+	(*Run)(nil),                   // 19: realmlog.v1.Run
+	(*RunList)(nil),               // 20: realmlog.v1.RunList
+	(*RunLogsRequest)(nil),        // 21: realmlog.v1.RunLogsRequest
+	(*RunLogs)(nil),               // 22: realmlog.v1.RunLogs
+	(*Worker)(nil),                // 23: realmlog.v1.Worker
+	(*WorkerList)(nil),            // 24: realmlog.v1.WorkerList
+	(*DrainWorkerRequest)(nil),    // 25: realmlog.v1.DrainWorkerRequest
+	(*RenewWorkerRequest)(nil),    // 26: realmlog.v1.RenewWorkerRequest
+	(*WorkerRenewal)(nil),         // 27: realmlog.v1.WorkerRenewal
+	(*CreateWantRequest)(nil),     // 28: realmlog.v1.CreateWantRequest
+	(*Want)(nil),                  // 29: realmlog.v1.Want
+	(*WantList)(nil),              // 30: realmlog.v1.WantList
+	(*Blocker)(nil),               // 31: realmlog.v1.Blocker
+	(*WantExplanation)(nil),       // 32: realmlog.v1.WantExplanation
+	(*CreateBackfillRequest)(nil), // 33: realmlog.v1.CreateBackfillRequest
+	(*Backfill)(nil),              // 34: realmlog.v1.Backfill
+	(*BackfillList)(nil),          // 35: realmlog.v1.BackfillList
+	nil,                           // 36: realmlog.v1.Job.EnvEntry
+	nil,                           // 37: realmlog.v1.JobInfo.EnvEntry
+	(*durationpb.Duration)(nil),   // 38: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
 }
 var file_realmlogv1_build_proto_depIdxs = []int32{
-	35, // 0: realmlog.v1.Job.timeout:type_name -> google.protobuf.Duration
-	35, // 1: realmlog.v1.Job.retry_backoff:type_name -> google.protobuf.Duration
-	33, // 2: realmlog.v1.Job.env:type_name -> realmlog.v1.Job.EnvEntry
-	4,  // 3: realmlog.v1.Job.schedule:type_name -> realmlog.v1.Schedule
-	35, // 4: realmlog.v1.Schedule.offset:type_name -> google.protobuf.Duration
-	35, // 5: realmlog.v1.Schedule.ttl:type_name -> google.protobuf.Duration
-	35, // 6: realmlog.v1.JobInfo.timeout:type_name -> google.protobuf.Duration
-	35, // 7: realmlog.v1.JobInfo.retry_backoff:type_name -> google.protobuf.Duration
-	34, // 8: realmlog.v1.JobInfo.env:type_name -> realmlog.v1.JobInfo.EnvEntry
-	4,  // 9: realmlog.v1.JobInfo.schedule:type_name -> realmlog.v1.Schedule
-	36, // 10: realmlog.v1.JobInfo.updated_at:type_name -> google.protobuf.Timestamp
-	5,  // 11: realmlog.v1.JobList.jobs:type_name -> realmlog.v1.JobInfo
-	3,  // 12: realmlog.v1.ApplyJobsRequest.jobs:type_name -> realmlog.v1.Job
-	10, // 13: realmlog.v1.Partition.output:type_name -> realmlog.v1.Output
-	36, // 14: realmlog.v1.Partition.updated_at:type_name -> google.protobuf.Timestamp
-	9,  // 15: realmlog.v1.Partition.inputs:type_name -> realmlog.v1.Instance
-	9,  // 16: realmlog.v1.Partition.consumers:type_name -> realmlog.v1.Instance
-	13, // 17: realmlog.v1.PartitionList.partitions:type_name -> realmlog.v1.Partition
-	36, // 18: realmlog.v1.Taint.created_at:type_name -> google.protobuf.Timestamp
-	16, // 19: realmlog.v1.TaintList.taints:type_name -> realmlog.v1.Taint
-	9,  // 20: realmlog.v1.Run.inputs:type_name -> realmlog.v1.Instance
-	10, // 21: realmlog.v1.Run.output:type_name -> realmlog.v1.Output
-	36, // 22: realmlog.v1.Run.scheduled_at:type_name -> google.protobuf.Timestamp
-	36, // 23: realmlog.v1.Run.started_at:type_name -> google.protobuf.Timestamp
-	36, // 24: realmlog.v1.Run.last_heartbeat_at:type_name -> google.protobuf.Timestamp
-	36, // 25: realmlog.v1.Run.ended_at:type_name -> google.protobuf.Timestamp
-	18, // 26: realmlog.v1.RunList.runs:type_name -> realmlog.v1.Run
-	36, // 27: realmlog.v1.Worker.registered_at:type_name -> google.protobuf.Timestamp
-	22, // 28: realmlog.v1.WorkerList.workers:type_name -> realmlog.v1.Worker
-	35, // 29: realmlog.v1.CreateWantRequest.ttl:type_name -> google.protobuf.Duration
-	36, // 30: realmlog.v1.Want.created_at:type_name -> google.protobuf.Timestamp
-	36, // 31: realmlog.v1.Want.expires_at:type_name -> google.protobuf.Timestamp
-	36, // 32: realmlog.v1.Want.ended_at:type_name -> google.protobuf.Timestamp
-	26, // 33: realmlog.v1.WantList.wants:type_name -> realmlog.v1.Want
-	26, // 34: realmlog.v1.WantExplanation.want:type_name -> realmlog.v1.Want
-	28, // 35: realmlog.v1.WantExplanation.blockers:type_name -> realmlog.v1.Blocker
-	36, // 36: realmlog.v1.Backfill.created_at:type_name -> google.protobuf.Timestamp
-	36, // 37: realmlog.v1.Backfill.ended_at:type_name -> google.protobuf.Timestamp
-	31, // 38: realmlog.v1.BackfillList.backfills:type_name -> realmlog.v1.Backfill
-	7,  // 39: realmlog.v1.Builds.ApplyJobs:input_type -> realmlog.v1.ApplyJobsRequest
-	8,  // 40: realmlog.v1.Builds.DeleteJob:input_type -> realmlog.v1.JobRequest
-	8,  // 41: realmlog.v1.Builds.GetJob:input_type -> realmlog.v1.JobRequest
-	2,  // 42: realmlog.v1.Builds.ListJobs:input_type -> realmlog.v1.BuildListRequest
-	25, // 43: realmlog.v1.Builds.CreateWant:input_type -> realmlog.v1.CreateWantRequest
-	0,  // 44: realmlog.v1.Builds.GetWant:input_type -> realmlog.v1.GetRequest
-	1,  // 45: realmlog.v1.Builds.CancelWant:input_type -> realmlog.v1.CancelRequest
-	0,  // 46: realmlog.v1.Builds.ExplainWant:input_type -> realmlog.v1.GetRequest
-	2,  // 47: realmlog.v1.Builds.ListWants:input_type -> realmlog.v1.BuildListRequest
-	0,  // 48: realmlog.v1.Builds.GetRun:input_type -> realmlog.v1.GetRequest
-	20, // 49: realmlog.v1.Builds.GetRunLogs:input_type -> realmlog.v1.RunLogsRequest
-	1,  // 50: realmlog.v1.Builds.CancelRun:input_type -> realmlog.v1.CancelRequest
-	2,  // 51: realmlog.v1.Builds.ListRuns:input_type -> realmlog.v1.BuildListRequest
-	12, // 52: realmlog.v1.Builds.GetPartition:input_type -> realmlog.v1.PartitionRequest
-	2,  // 53: realmlog.v1.Builds.ListPartitions:input_type -> realmlog.v1.BuildListRequest
-	12, // 54: realmlog.v1.Builds.GetOutput:input_type -> realmlog.v1.PartitionRequest
-	15, // 55: realmlog.v1.Builds.CreateTaint:input_type -> realmlog.v1.CreateTaintRequest
-	0,  // 56: realmlog.v1.Builds.GetTaint:input_type -> realmlog.v1.GetRequest
-	2,  // 57: realmlog.v1.Builds.ListTaints:input_type -> realmlog.v1.BuildListRequest
-	30, // 58: realmlog.v1.Builds.CreateBackfill:input_type -> realmlog.v1.CreateBackfillRequest
-	0,  // 59: realmlog.v1.Builds.GetBackfill:input_type -> realmlog.v1.GetRequest
-	1,  // 60: realmlog.v1.Builds.CancelBackfill:input_type -> realmlog.v1.CancelRequest
-	2,  // 61: realmlog.v1.Builds.ListBackfills:input_type -> realmlog.v1.BuildListRequest
-	2,  // 62: realmlog.v1.Builds.ListWorkers:input_type -> realmlog.v1.BuildListRequest
-	24, // 63: realmlog.v1.Builds.DrainWorker:input_type -> realmlog.v1.DrainWorkerRequest
-	6,  // 64: realmlog.v1.Builds.ApplyJobs:output_type -> realmlog.v1.JobList
-	5,  // 65: realmlog.v1.Builds.DeleteJob:output_type -> realmlog.v1.JobInfo
-	5,  // 66: realmlog.v1.Builds.GetJob:output_type -> realmlog.v1.JobInfo
-	6,  // 67: realmlog.v1.Builds.ListJobs:output_type -> realmlog.v1.JobList
-	26, // 68: realmlog.v1.Builds.CreateWant:output_type -> realmlog.v1.Want
-	26, // 69: realmlog.v1.Builds.GetWant:output_type -> realmlog.v1.Want
-	26, // 70: realmlog.v1.Builds.CancelWant:output_type -> realmlog.v1.Want
-	29, // 71: realmlog.v1.Builds.ExplainWant:output_type -> realmlog.v1.WantExplanation
-	27, // 72: realmlog.v1.Builds.ListWants:output_type -> realmlog.v1.WantList
-	18, // 73: realmlog.v1.Builds.GetRun:output_type -> realmlog.v1.Run
-	21, // 74: realmlog.v1.Builds.GetRunLogs:output_type -> realmlog.v1.RunLogs
-	18, // 75: realmlog.v1.Builds.CancelRun:output_type -> realmlog.v1.Run
-	19, // 76: realmlog.v1.Builds.ListRuns:output_type -> realmlog.v1.RunList
-	13, // 77: realmlog.v1.Builds.GetPartition:output_type -> realmlog.v1.Partition
-	14, // 78: realmlog.v1.Builds.ListPartitions:output_type -> realmlog.v1.PartitionList
-	11, // 79: realmlog.v1.Builds.GetOutput:output_type -> realmlog.v1.OutputContent
-	16, // 80: realmlog.v1.Builds.CreateTaint:output_type -> realmlog.v1.Taint
-	16, // 81: realmlog.v1.Builds.GetTaint:output_type -> realmlog.v1.Taint
-	17, // 82: realmlog.v1.Builds.ListTaints:output_type -> realmlog.v1.TaintList
-	31, // 83: realmlog.v1.Builds.CreateBackfill:output_type -> realmlog.v1.Backfill
-	31, // 84: realmlog.v1.Builds.GetBackfill:output_type -> realmlog.v1.Backfill
-	31, // 85: realmlog.v1.Builds.CancelBackfill:output_type -> realmlog.v1.Backfill
-	32, // 86: realmlog.v1.Builds.ListBackfills:output_type -> realmlog.v1.BackfillList
-	23, // 87: realmlog.v1.Builds.ListWorkers:output_type -> realmlog.v1.WorkerList
-	22, // 88: realmlog.v1.Builds.DrainWorker:output_type -> realmlog.v1.Worker
-	64, // [64:89] is the sub-list for method output_type
-	39, // [39:64] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	38, // 0: realmlog.v1.Job.timeout:type_name -> google.protobuf.Duration
+	38, // 1: realmlog.v1.Job.retry_backoff:type_name -> google.protobuf.Duration
+	36, // 2: realmlog.v1.Job.env:type_name -> realmlog.v1.Job.EnvEntry
+	5,  // 3: realmlog.v1.Job.schedule:type_name -> realmlog.v1.Schedule
+	4,  // 4: realmlog.v1.Job.sources:type_name -> realmlog.v1.JobSource
+	38, // 5: realmlog.v1.Job.rebuild_delay:type_name -> google.protobuf.Duration
+	38, // 6: realmlog.v1.Job.optional_after:type_name -> google.protobuf.Duration
+	38, // 7: realmlog.v1.Schedule.offset:type_name -> google.protobuf.Duration
+	38, // 8: realmlog.v1.Schedule.ttl:type_name -> google.protobuf.Duration
+	38, // 9: realmlog.v1.JobInfo.timeout:type_name -> google.protobuf.Duration
+	38, // 10: realmlog.v1.JobInfo.retry_backoff:type_name -> google.protobuf.Duration
+	37, // 11: realmlog.v1.JobInfo.env:type_name -> realmlog.v1.JobInfo.EnvEntry
+	5,  // 12: realmlog.v1.JobInfo.schedule:type_name -> realmlog.v1.Schedule
+	39, // 13: realmlog.v1.JobInfo.updated_at:type_name -> google.protobuf.Timestamp
+	4,  // 14: realmlog.v1.JobInfo.sources:type_name -> realmlog.v1.JobSource
+	38, // 15: realmlog.v1.JobInfo.rebuild_delay:type_name -> google.protobuf.Duration
+	38, // 16: realmlog.v1.JobInfo.optional_after:type_name -> google.protobuf.Duration
+	6,  // 17: realmlog.v1.JobList.jobs:type_name -> realmlog.v1.JobInfo
+	3,  // 18: realmlog.v1.ApplyJobsRequest.jobs:type_name -> realmlog.v1.Job
+	11, // 19: realmlog.v1.Partition.output:type_name -> realmlog.v1.Output
+	39, // 20: realmlog.v1.Partition.updated_at:type_name -> google.protobuf.Timestamp
+	10, // 21: realmlog.v1.Partition.inputs:type_name -> realmlog.v1.Instance
+	10, // 22: realmlog.v1.Partition.consumers:type_name -> realmlog.v1.Instance
+	14, // 23: realmlog.v1.PartitionList.partitions:type_name -> realmlog.v1.Partition
+	39, // 24: realmlog.v1.Taint.created_at:type_name -> google.protobuf.Timestamp
+	17, // 25: realmlog.v1.TaintList.taints:type_name -> realmlog.v1.Taint
+	10, // 26: realmlog.v1.Run.inputs:type_name -> realmlog.v1.Instance
+	11, // 27: realmlog.v1.Run.output:type_name -> realmlog.v1.Output
+	39, // 28: realmlog.v1.Run.scheduled_at:type_name -> google.protobuf.Timestamp
+	39, // 29: realmlog.v1.Run.started_at:type_name -> google.protobuf.Timestamp
+	39, // 30: realmlog.v1.Run.last_heartbeat_at:type_name -> google.protobuf.Timestamp
+	39, // 31: realmlog.v1.Run.ended_at:type_name -> google.protobuf.Timestamp
+	19, // 32: realmlog.v1.RunList.runs:type_name -> realmlog.v1.Run
+	39, // 33: realmlog.v1.Worker.registered_at:type_name -> google.protobuf.Timestamp
+	23, // 34: realmlog.v1.WorkerList.workers:type_name -> realmlog.v1.Worker
+	38, // 35: realmlog.v1.WorkerRenewal.interval:type_name -> google.protobuf.Duration
+	38, // 36: realmlog.v1.CreateWantRequest.ttl:type_name -> google.protobuf.Duration
+	39, // 37: realmlog.v1.Want.created_at:type_name -> google.protobuf.Timestamp
+	39, // 38: realmlog.v1.Want.expires_at:type_name -> google.protobuf.Timestamp
+	39, // 39: realmlog.v1.Want.ended_at:type_name -> google.protobuf.Timestamp
+	29, // 40: realmlog.v1.WantList.wants:type_name -> realmlog.v1.Want
+	29, // 41: realmlog.v1.WantExplanation.want:type_name -> realmlog.v1.Want
+	31, // 42: realmlog.v1.WantExplanation.blockers:type_name -> realmlog.v1.Blocker
+	39, // 43: realmlog.v1.Backfill.created_at:type_name -> google.protobuf.Timestamp
+	39, // 44: realmlog.v1.Backfill.ended_at:type_name -> google.protobuf.Timestamp
+	34, // 45: realmlog.v1.BackfillList.backfills:type_name -> realmlog.v1.Backfill
+	8,  // 46: realmlog.v1.Builds.ApplyJobs:input_type -> realmlog.v1.ApplyJobsRequest
+	9,  // 47: realmlog.v1.Builds.DeleteJob:input_type -> realmlog.v1.JobRequest
+	9,  // 48: realmlog.v1.Builds.RebuildJob:input_type -> realmlog.v1.JobRequest
+	9,  // 49: realmlog.v1.Builds.GetJob:input_type -> realmlog.v1.JobRequest
+	2,  // 50: realmlog.v1.Builds.ListJobs:input_type -> realmlog.v1.BuildListRequest
+	28, // 51: realmlog.v1.Builds.CreateWant:input_type -> realmlog.v1.CreateWantRequest
+	0,  // 52: realmlog.v1.Builds.GetWant:input_type -> realmlog.v1.GetRequest
+	1,  // 53: realmlog.v1.Builds.CancelWant:input_type -> realmlog.v1.CancelRequest
+	0,  // 54: realmlog.v1.Builds.ExplainWant:input_type -> realmlog.v1.GetRequest
+	2,  // 55: realmlog.v1.Builds.ListWants:input_type -> realmlog.v1.BuildListRequest
+	0,  // 56: realmlog.v1.Builds.GetRun:input_type -> realmlog.v1.GetRequest
+	21, // 57: realmlog.v1.Builds.GetRunLogs:input_type -> realmlog.v1.RunLogsRequest
+	1,  // 58: realmlog.v1.Builds.CancelRun:input_type -> realmlog.v1.CancelRequest
+	2,  // 59: realmlog.v1.Builds.ListRuns:input_type -> realmlog.v1.BuildListRequest
+	13, // 60: realmlog.v1.Builds.GetPartition:input_type -> realmlog.v1.PartitionRequest
+	2,  // 61: realmlog.v1.Builds.ListPartitions:input_type -> realmlog.v1.BuildListRequest
+	13, // 62: realmlog.v1.Builds.GetOutput:input_type -> realmlog.v1.PartitionRequest
+	16, // 63: realmlog.v1.Builds.CreateTaint:input_type -> realmlog.v1.CreateTaintRequest
+	0,  // 64: realmlog.v1.Builds.GetTaint:input_type -> realmlog.v1.GetRequest
+	2,  // 65: realmlog.v1.Builds.ListTaints:input_type -> realmlog.v1.BuildListRequest
+	33, // 66: realmlog.v1.Builds.CreateBackfill:input_type -> realmlog.v1.CreateBackfillRequest
+	0,  // 67: realmlog.v1.Builds.GetBackfill:input_type -> realmlog.v1.GetRequest
+	1,  // 68: realmlog.v1.Builds.CancelBackfill:input_type -> realmlog.v1.CancelRequest
+	2,  // 69: realmlog.v1.Builds.ListBackfills:input_type -> realmlog.v1.BuildListRequest
+	2,  // 70: realmlog.v1.Builds.ListWorkers:input_type -> realmlog.v1.BuildListRequest
+	25, // 71: realmlog.v1.Builds.DrainWorker:input_type -> realmlog.v1.DrainWorkerRequest
+	26, // 72: realmlog.v1.Builds.RenewWorker:input_type -> realmlog.v1.RenewWorkerRequest
+	7,  // 73: realmlog.v1.Builds.ApplyJobs:output_type -> realmlog.v1.JobList
+	6,  // 74: realmlog.v1.Builds.DeleteJob:output_type -> realmlog.v1.JobInfo
+	6,  // 75: realmlog.v1.Builds.RebuildJob:output_type -> realmlog.v1.JobInfo
+	6,  // 76: realmlog.v1.Builds.GetJob:output_type -> realmlog.v1.JobInfo
+	7,  // 77: realmlog.v1.Builds.ListJobs:output_type -> realmlog.v1.JobList
+	29, // 78: realmlog.v1.Builds.CreateWant:output_type -> realmlog.v1.Want
+	29, // 79: realmlog.v1.Builds.GetWant:output_type -> realmlog.v1.Want
+	29, // 80: realmlog.v1.Builds.CancelWant:output_type -> realmlog.v1.Want
+	32, // 81: realmlog.v1.Builds.ExplainWant:output_type -> realmlog.v1.WantExplanation
+	30, // 82: realmlog.v1.Builds.ListWants:output_type -> realmlog.v1.WantList
+	19, // 83: realmlog.v1.Builds.GetRun:output_type -> realmlog.v1.Run
+	22, // 84: realmlog.v1.Builds.GetRunLogs:output_type -> realmlog.v1.RunLogs
+	19, // 85: realmlog.v1.Builds.CancelRun:output_type -> realmlog.v1.Run
+	20, // 86: realmlog.v1.Builds.ListRuns:output_type -> realmlog.v1.RunList
+	14, // 87: realmlog.v1.Builds.GetPartition:output_type -> realmlog.v1.Partition
+	15, // 88: realmlog.v1.Builds.ListPartitions:output_type -> realmlog.v1.PartitionList
+	12, // 89: realmlog.v1.Builds.GetOutput:output_type -> realmlog.v1.OutputContent
+	17, // 90: realmlog.v1.Builds.CreateTaint:output_type -> realmlog.v1.Taint
+	17, // 91: realmlog.v1.Builds.GetTaint:output_type -> realmlog.v1.Taint
+	18, // 92: realmlog.v1.Builds.ListTaints:output_type -> realmlog.v1.TaintList
+	34, // 93: realmlog.v1.Builds.CreateBackfill:output_type -> realmlog.v1.Backfill
+	34, // 94: realmlog.v1.Builds.GetBackfill:output_type -> realmlog.v1.Backfill
+	34, // 95: realmlog.v1.Builds.CancelBackfill:output_type -> realmlog.v1.Backfill
+	35, // 96: realmlog.v1.Builds.ListBackfills:output_type -> realmlog.v1.BackfillList
+	24, // 97: realmlog.v1.Builds.ListWorkers:output_type -> realmlog.v1.WorkerList
+	23, // 98: realmlog.v1.Builds.DrainWorker:output_type -> realmlog.v1.Worker
+	27, // 99: realmlog.v1.Builds.RenewWorker:output_type -> realmlog.v1.WorkerRenewal
+	73, // [73:100] is the sub-list for method output_type
+	46, // [46:73] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_realmlogv1_build_proto_init() }
@@ -3077,14 +3432,14 @@ func file_realmlogv1_build_proto_init() {
 	if File_realmlogv1_build_proto != nil {
 		return
 	}
-	file_realmlogv1_build_proto_msgTypes[22].OneofWrappers = []any{}
+	file_realmlogv1_build_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_realmlogv1_build_proto_rawDesc), len(file_realmlogv1_build_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

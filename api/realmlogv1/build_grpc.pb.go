@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Builds_ApplyJobs_FullMethodName      = "/realmlog.v1.Builds/ApplyJobs"
 	Builds_DeleteJob_FullMethodName      = "/realmlog.v1.Builds/DeleteJob"
+	Builds_RebuildJob_FullMethodName     = "/realmlog.v1.Builds/RebuildJob"
 	Builds_GetJob_FullMethodName         = "/realmlog.v1.Builds/GetJob"
 	Builds_ListJobs_FullMethodName       = "/realmlog.v1.Builds/ListJobs"
 	Builds_CreateWant_FullMethodName     = "/realmlog.v1.Builds/CreateWant"
@@ -44,6 +45,7 @@ const (
 	Builds_ListBackfills_FullMethodName  = "/realmlog.v1.Builds/ListBackfills"
 	Builds_ListWorkers_FullMethodName    = "/realmlog.v1.Builds/ListWorkers"
 	Builds_DrainWorker_FullMethodName    = "/realmlog.v1.Builds/DrainWorker"
+	Builds_RenewWorker_FullMethodName    = "/realmlog.v1.Builds/RenewWorker"
 )
 
 // BuildsClient is the client API for Builds service.
@@ -59,6 +61,7 @@ const (
 type BuildsClient interface {
 	ApplyJobs(ctx context.Context, in *ApplyJobsRequest, opts ...grpc.CallOption) (*JobList, error)
 	DeleteJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*JobInfo, error)
+	RebuildJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*JobInfo, error)
 	GetJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*JobInfo, error)
 	ListJobs(ctx context.Context, in *BuildListRequest, opts ...grpc.CallOption) (*JobList, error)
 	CreateWant(ctx context.Context, in *CreateWantRequest, opts ...grpc.CallOption) (*Want, error)
@@ -82,6 +85,7 @@ type BuildsClient interface {
 	ListBackfills(ctx context.Context, in *BuildListRequest, opts ...grpc.CallOption) (*BackfillList, error)
 	ListWorkers(ctx context.Context, in *BuildListRequest, opts ...grpc.CallOption) (*WorkerList, error)
 	DrainWorker(ctx context.Context, in *DrainWorkerRequest, opts ...grpc.CallOption) (*Worker, error)
+	RenewWorker(ctx context.Context, in *RenewWorkerRequest, opts ...grpc.CallOption) (*WorkerRenewal, error)
 }
 
 type buildsClient struct {
@@ -106,6 +110,16 @@ func (c *buildsClient) DeleteJob(ctx context.Context, in *JobRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(JobInfo)
 	err := c.cc.Invoke(ctx, Builds_DeleteJob_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *buildsClient) RebuildJob(ctx context.Context, in *JobRequest, opts ...grpc.CallOption) (*JobInfo, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(JobInfo)
+	err := c.cc.Invoke(ctx, Builds_RebuildJob_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -342,6 +356,16 @@ func (c *buildsClient) DrainWorker(ctx context.Context, in *DrainWorkerRequest, 
 	return out, nil
 }
 
+func (c *buildsClient) RenewWorker(ctx context.Context, in *RenewWorkerRequest, opts ...grpc.CallOption) (*WorkerRenewal, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WorkerRenewal)
+	err := c.cc.Invoke(ctx, Builds_RenewWorker_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BuildsServer is the server API for Builds service.
 // All implementations must embed UnimplementedBuildsServer
 // for forward compatibility.
@@ -355,6 +379,7 @@ func (c *buildsClient) DrainWorker(ctx context.Context, in *DrainWorkerRequest, 
 type BuildsServer interface {
 	ApplyJobs(context.Context, *ApplyJobsRequest) (*JobList, error)
 	DeleteJob(context.Context, *JobRequest) (*JobInfo, error)
+	RebuildJob(context.Context, *JobRequest) (*JobInfo, error)
 	GetJob(context.Context, *JobRequest) (*JobInfo, error)
 	ListJobs(context.Context, *BuildListRequest) (*JobList, error)
 	CreateWant(context.Context, *CreateWantRequest) (*Want, error)
@@ -378,6 +403,7 @@ type BuildsServer interface {
 	ListBackfills(context.Context, *BuildListRequest) (*BackfillList, error)
 	ListWorkers(context.Context, *BuildListRequest) (*WorkerList, error)
 	DrainWorker(context.Context, *DrainWorkerRequest) (*Worker, error)
+	RenewWorker(context.Context, *RenewWorkerRequest) (*WorkerRenewal, error)
 	mustEmbedUnimplementedBuildsServer()
 }
 
@@ -393,6 +419,9 @@ func (UnimplementedBuildsServer) ApplyJobs(context.Context, *ApplyJobsRequest) (
 }
 func (UnimplementedBuildsServer) DeleteJob(context.Context, *JobRequest) (*JobInfo, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteJob not implemented")
+}
+func (UnimplementedBuildsServer) RebuildJob(context.Context, *JobRequest) (*JobInfo, error) {
+	return nil, status.Error(codes.Unimplemented, "method RebuildJob not implemented")
 }
 func (UnimplementedBuildsServer) GetJob(context.Context, *JobRequest) (*JobInfo, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetJob not implemented")
@@ -463,6 +492,9 @@ func (UnimplementedBuildsServer) ListWorkers(context.Context, *BuildListRequest)
 func (UnimplementedBuildsServer) DrainWorker(context.Context, *DrainWorkerRequest) (*Worker, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrainWorker not implemented")
 }
+func (UnimplementedBuildsServer) RenewWorker(context.Context, *RenewWorkerRequest) (*WorkerRenewal, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewWorker not implemented")
+}
 func (UnimplementedBuildsServer) mustEmbedUnimplementedBuildsServer() {}
 func (UnimplementedBuildsServer) testEmbeddedByValue()                {}
 
@@ -516,6 +548,24 @@ func _Builds_DeleteJob_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(BuildsServer).DeleteJob(ctx, req.(*JobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Builds_RebuildJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BuildsServer).RebuildJob(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Builds_RebuildJob_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BuildsServer).RebuildJob(ctx, req.(*JobRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -934,6 +984,24 @@ func _Builds_DrainWorker_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Builds_RenewWorker_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RenewWorkerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BuildsServer).RenewWorker(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Builds_RenewWorker_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BuildsServer).RenewWorker(ctx, req.(*RenewWorkerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Builds_ServiceDesc is the grpc.ServiceDesc for Builds service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -948,6 +1016,10 @@ var Builds_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteJob",
 			Handler:    _Builds_DeleteJob_Handler,
+		},
+		{
+			MethodName: "RebuildJob",
+			Handler:    _Builds_RebuildJob_Handler,
 		},
 		{
 			MethodName: "GetJob",
@@ -1040,6 +1112,10 @@ var Builds_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DrainWorker",
 			Handler:    _Builds_DrainWorker_Handler,
+		},
+		{
+			MethodName: "RenewWorker",
+			Handler:    _Builds_RenewWorker_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

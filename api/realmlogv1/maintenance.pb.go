@@ -340,6 +340,7 @@ type RestoreTarget struct {
 	Realm          string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
 	Node           string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	StagedPosition uint64                 `protobuf:"varint,3,opt,name=staged_position,json=stagedPosition,proto3" json:"staged_position,omitempty"`
+	ArchiveUrl     string                 `protobuf:"bytes,4,opt,name=archive_url,json=archiveUrl,proto3" json:"archive_url,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -395,12 +396,23 @@ func (x *RestoreTarget) GetStagedPosition() uint64 {
 	return 0
 }
 
+func (x *RestoreTarget) GetArchiveUrl() string {
+	if x != nil {
+		return x.ArchiveUrl
+	}
+	return ""
+}
+
 // RestoreChunk has the next bytes of a backup file.
 type RestoreChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the first chunk's value counts.
 	IncarnationId string `protobuf:"bytes,1,opt,name=incarnation_id,json=incarnationId,proto3" json:"incarnation_id,omitempty"`
 	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// Only the first chunk's value counts.
+	IgnoreCopies []string `protobuf:"bytes,3,rep,name=ignore_copies,json=ignoreCopies,proto3" json:"ignore_copies,omitempty"`
+	// Only the first chunk's value counts.
+	FromArchive   uint64 `protobuf:"varint,4,opt,name=from_archive,json=fromArchive,proto3" json:"from_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,12 +461,28 @@ func (x *RestoreChunk) GetData() []byte {
 	return nil
 }
 
+func (x *RestoreChunk) GetIgnoreCopies() []string {
+	if x != nil {
+		return x.IgnoreCopies
+	}
+	return nil
+}
+
+func (x *RestoreChunk) GetFromArchive() uint64 {
+	if x != nil {
+		return x.FromArchive
+	}
+	return 0
+}
+
 type Incarnation struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Realm          string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
 	Id             string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	ParentPosition uint64                 `protobuf:"varint,3,opt,name=parent_position,json=parentPosition,proto3" json:"parent_position,omitempty"`
 	ParentTime     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=parent_time,json=parentTime,proto3" json:"parent_time,omitempty"`
+	Copies         []*LogCopy             `protobuf:"bytes,5,rep,name=copies,proto3" json:"copies,omitempty"`
+	UsesArchive    bool                   `protobuf:"varint,6,opt,name=uses_archive,json=usesArchive,proto3" json:"uses_archive,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -517,6 +545,88 @@ func (x *Incarnation) GetParentTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Incarnation) GetCopies() []*LogCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *Incarnation) GetUsesArchive() bool {
+	if x != nil {
+		return x.UsesArchive
+	}
+	return false
+}
+
+type LogCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Realm         string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	State         string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Detail        string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogCopy) Reset() {
+	*x = LogCopy{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogCopy) ProtoMessage() {}
+
+func (x *LogCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogCopy.ProtoReflect.Descriptor instead.
+func (*LogCopy) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LogCopy) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
+func (x *LogCopy) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *LogCopy) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *LogCopy) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 type FenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Realm         string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
@@ -527,7 +637,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[9]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +649,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[9]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +662,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{9}
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FenceRequest) GetRealm() string {
@@ -580,7 +690,7 @@ type ResolveForkRequest struct {
 
 func (x *ResolveForkRequest) Reset() {
 	*x = ResolveForkRequest{}
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[10]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +702,7 @@ func (x *ResolveForkRequest) String() string {
 func (*ResolveForkRequest) ProtoMessage() {}
 
 func (x *ResolveForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[10]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +715,7 @@ func (x *ResolveForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveForkRequest.ProtoReflect.Descriptor instead.
 func (*ResolveForkRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{10}
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResolveForkRequest) GetRealm() string {
@@ -641,7 +751,7 @@ type ForkResolution struct {
 
 func (x *ForkResolution) Reset() {
 	*x = ForkResolution{}
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[11]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +763,7 @@ func (x *ForkResolution) String() string {
 func (*ForkResolution) ProtoMessage() {}
 
 func (x *ForkResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_maintenance_proto_msgTypes[11]
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +776,7 @@ func (x *ForkResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResolution.ProtoReflect.Descriptor instead.
 func (*ForkResolution) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{11}
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForkResolution) GetRealm() string {
@@ -697,6 +807,118 @@ func (x *ForkResolution) GetSharedPosition() uint64 {
 	return 0
 }
 
+type RetireRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Realm         string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
+	Undo          bool                   `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireRequest) Reset() {
+	*x = RetireRequest{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireRequest) ProtoMessage() {}
+
+func (x *RetireRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
+func (*RetireRequest) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RetireRequest) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
+func (x *RetireRequest) GetUndo() bool {
+	if x != nil {
+		return x.Undo
+	}
+	return false
+}
+
+type Retirement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Realm         string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
+	Retired       bool                   `protobuf:"varint,2,opt,name=retired,proto3" json:"retired,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retirement) Reset() {
+	*x = Retirement{}
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retirement) ProtoMessage() {}
+
+func (x *Retirement) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_maintenance_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
+func (*Retirement) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_maintenance_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Retirement) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
+func (x *Retirement) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
+func (x *Retirement) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 var File_realmlogv1_maintenance_proto protoreflect.FileDescriptor
 
 const file_realmlogv1_maintenance_proto_rawDesc = "" +
@@ -719,20 +941,31 @@ const file_realmlogv1_maintenance_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x1b\n" +
-	"\x19CheckRestoreTargetRequest\"b\n" +
+	"\x19CheckRestoreTargetRequest\"\x83\x01\n" +
 	"\rRestoreTarget\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12'\n" +
-	"\x0fstaged_position\x18\x03 \x01(\x04R\x0estagedPosition\"I\n" +
+	"\x0fstaged_position\x18\x03 \x01(\x04R\x0estagedPosition\x12\x1f\n" +
+	"\varchive_url\x18\x04 \x01(\tR\n" +
+	"archiveUrl\"\x91\x01\n" +
 	"\fRestoreChunk\x12%\n" +
 	"\x0eincarnation_id\x18\x01 \x01(\tR\rincarnationId\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x99\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
+	"\rignore_copies\x18\x03 \x03(\tR\fignoreCopies\x12!\n" +
+	"\ffrom_archive\x18\x04 \x01(\x04R\vfromArchive\"\xea\x01\n" +
 	"\vIncarnation\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
 	"\x0fparent_position\x18\x03 \x01(\x04R\x0eparentPosition\x12;\n" +
 	"\vparent_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"parentTime\"=\n" +
+	"parentTime\x12,\n" +
+	"\x06copies\x18\x05 \x03(\v2\x14.realmlog.v1.LogCopyR\x06copies\x12!\n" +
+	"\fuses_archive\x18\x06 \x01(\bR\vusesArchive\"i\n" +
+	"\aLogCopy\x12\x14\n" +
+	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"=\n" +
 	"\fFenceRequest\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"]\n" +
@@ -744,14 +977,24 @@ const file_realmlogv1_maintenance_proto_rawDesc = "" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x18\n" +
 	"\aarchive\x18\x02 \x01(\tR\aarchive\x12)\n" +
 	"\x10archive_position\x18\x03 \x01(\x04R\x0farchivePosition\x12'\n" +
-	"\x0fshared_position\x18\x04 \x01(\x04R\x0esharedPosition2\xbd\x03\n" +
+	"\x0fshared_position\x18\x04 \x01(\x04R\x0esharedPosition\"9\n" +
+	"\rRetireRequest\x12\x14\n" +
+	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x12\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\"X\n" +
+	"\n" +
+	"Retirement\x12\x14\n" +
+	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x18\n" +
+	"\aretired\x18\x02 \x01(\bR\aretired\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition2\xc7\x04\n" +
 	"\vMaintenance\x12?\n" +
 	"\x06Verify\x12\x1a.realmlog.v1.VerifyRequest\x1a\x19.realmlog.v1.VerifyReport\x12@\n" +
 	"\x06Backup\x12\x1a.realmlog.v1.BackupRequest\x1a\x18.realmlog.v1.BackupChunk0\x01\x12X\n" +
 	"\x12CheckRestoreTarget\x12&.realmlog.v1.CheckRestoreTargetRequest\x1a\x1a.realmlog.v1.RestoreTarget\x12@\n" +
-	"\aRestore\x12\x19.realmlog.v1.RestoreChunk\x1a\x18.realmlog.v1.Incarnation(\x01\x12B\n" +
+	"\aRestore\x12\x19.realmlog.v1.RestoreChunk\x1a\x18.realmlog.v1.Incarnation(\x01\x12D\n" +
+	"\vPlanRestore\x12\x19.realmlog.v1.RestoreChunk\x1a\x18.realmlog.v1.Incarnation(\x01\x12B\n" +
 	"\vFenceMirror\x12\x19.realmlog.v1.FenceRequest\x1a\x18.realmlog.v1.Incarnation\x12K\n" +
-	"\vResolveFork\x12\x1f.realmlog.v1.ResolveForkRequest\x1a\x1b.realmlog.v1.ForkResolutionB,Z*github.com/kolvana/realmlog/api/realmlogv1b\x06proto3"
+	"\vResolveFork\x12\x1f.realmlog.v1.ResolveForkRequest\x1a\x1b.realmlog.v1.ForkResolution\x12B\n" +
+	"\vRetireRealm\x12\x1a.realmlog.v1.RetireRequest\x1a\x17.realmlog.v1.RetirementB,Z*github.com/kolvana/realmlog/api/realmlogv1b\x06proto3"
 
 var (
 	file_realmlogv1_maintenance_proto_rawDescOnce sync.Once
@@ -765,7 +1008,7 @@ func file_realmlogv1_maintenance_proto_rawDescGZIP() []byte {
 	return file_realmlogv1_maintenance_proto_rawDescData
 }
 
-var file_realmlogv1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_realmlogv1_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_realmlogv1_maintenance_proto_goTypes = []any{
 	(*VerifyRequest)(nil),             // 0: realmlog.v1.VerifyRequest
 	(*VerifyReport)(nil),              // 1: realmlog.v1.VerifyReport
@@ -776,31 +1019,39 @@ var file_realmlogv1_maintenance_proto_goTypes = []any{
 	(*RestoreTarget)(nil),             // 6: realmlog.v1.RestoreTarget
 	(*RestoreChunk)(nil),              // 7: realmlog.v1.RestoreChunk
 	(*Incarnation)(nil),               // 8: realmlog.v1.Incarnation
-	(*FenceRequest)(nil),              // 9: realmlog.v1.FenceRequest
-	(*ResolveForkRequest)(nil),        // 10: realmlog.v1.ResolveForkRequest
-	(*ForkResolution)(nil),            // 11: realmlog.v1.ForkResolution
-	(*timestamppb.Timestamp)(nil),     // 12: google.protobuf.Timestamp
+	(*LogCopy)(nil),                   // 9: realmlog.v1.LogCopy
+	(*FenceRequest)(nil),              // 10: realmlog.v1.FenceRequest
+	(*ResolveForkRequest)(nil),        // 11: realmlog.v1.ResolveForkRequest
+	(*ForkResolution)(nil),            // 12: realmlog.v1.ForkResolution
+	(*RetireRequest)(nil),             // 13: realmlog.v1.RetireRequest
+	(*Retirement)(nil),                // 14: realmlog.v1.Retirement
+	(*timestamppb.Timestamp)(nil),     // 15: google.protobuf.Timestamp
 }
 var file_realmlogv1_maintenance_proto_depIdxs = []int32{
 	2,  // 0: realmlog.v1.VerifyReport.logs:type_name -> realmlog.v1.LogReport
-	12, // 1: realmlog.v1.Incarnation.parent_time:type_name -> google.protobuf.Timestamp
-	0,  // 2: realmlog.v1.Maintenance.Verify:input_type -> realmlog.v1.VerifyRequest
-	3,  // 3: realmlog.v1.Maintenance.Backup:input_type -> realmlog.v1.BackupRequest
-	5,  // 4: realmlog.v1.Maintenance.CheckRestoreTarget:input_type -> realmlog.v1.CheckRestoreTargetRequest
-	7,  // 5: realmlog.v1.Maintenance.Restore:input_type -> realmlog.v1.RestoreChunk
-	9,  // 6: realmlog.v1.Maintenance.FenceMirror:input_type -> realmlog.v1.FenceRequest
-	10, // 7: realmlog.v1.Maintenance.ResolveFork:input_type -> realmlog.v1.ResolveForkRequest
-	1,  // 8: realmlog.v1.Maintenance.Verify:output_type -> realmlog.v1.VerifyReport
-	4,  // 9: realmlog.v1.Maintenance.Backup:output_type -> realmlog.v1.BackupChunk
-	6,  // 10: realmlog.v1.Maintenance.CheckRestoreTarget:output_type -> realmlog.v1.RestoreTarget
-	8,  // 11: realmlog.v1.Maintenance.Restore:output_type -> realmlog.v1.Incarnation
-	8,  // 12: realmlog.v1.Maintenance.FenceMirror:output_type -> realmlog.v1.Incarnation
-	11, // 13: realmlog.v1.Maintenance.ResolveFork:output_type -> realmlog.v1.ForkResolution
-	8,  // [8:14] is the sub-list for method output_type
-	2,  // [2:8] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	15, // 1: realmlog.v1.Incarnation.parent_time:type_name -> google.protobuf.Timestamp
+	9,  // 2: realmlog.v1.Incarnation.copies:type_name -> realmlog.v1.LogCopy
+	0,  // 3: realmlog.v1.Maintenance.Verify:input_type -> realmlog.v1.VerifyRequest
+	3,  // 4: realmlog.v1.Maintenance.Backup:input_type -> realmlog.v1.BackupRequest
+	5,  // 5: realmlog.v1.Maintenance.CheckRestoreTarget:input_type -> realmlog.v1.CheckRestoreTargetRequest
+	7,  // 6: realmlog.v1.Maintenance.Restore:input_type -> realmlog.v1.RestoreChunk
+	7,  // 7: realmlog.v1.Maintenance.PlanRestore:input_type -> realmlog.v1.RestoreChunk
+	10, // 8: realmlog.v1.Maintenance.FenceMirror:input_type -> realmlog.v1.FenceRequest
+	11, // 9: realmlog.v1.Maintenance.ResolveFork:input_type -> realmlog.v1.ResolveForkRequest
+	13, // 10: realmlog.v1.Maintenance.RetireRealm:input_type -> realmlog.v1.RetireRequest
+	1,  // 11: realmlog.v1.Maintenance.Verify:output_type -> realmlog.v1.VerifyReport
+	4,  // 12: realmlog.v1.Maintenance.Backup:output_type -> realmlog.v1.BackupChunk
+	6,  // 13: realmlog.v1.Maintenance.CheckRestoreTarget:output_type -> realmlog.v1.RestoreTarget
+	8,  // 14: realmlog.v1.Maintenance.Restore:output_type -> realmlog.v1.Incarnation
+	8,  // 15: realmlog.v1.Maintenance.PlanRestore:output_type -> realmlog.v1.Incarnation
+	8,  // 16: realmlog.v1.Maintenance.FenceMirror:output_type -> realmlog.v1.Incarnation
+	12, // 17: realmlog.v1.Maintenance.ResolveFork:output_type -> realmlog.v1.ForkResolution
+	14, // 18: realmlog.v1.Maintenance.RetireRealm:output_type -> realmlog.v1.Retirement
+	11, // [11:19] is the sub-list for method output_type
+	3,  // [3:11] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_realmlogv1_maintenance_proto_init() }
@@ -814,7 +1065,7 @@ func file_realmlogv1_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_realmlogv1_maintenance_proto_rawDesc), len(file_realmlogv1_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,8 +23,10 @@ const (
 	Maintenance_Backup_FullMethodName             = "/realmlog.v1.Maintenance/Backup"
 	Maintenance_CheckRestoreTarget_FullMethodName = "/realmlog.v1.Maintenance/CheckRestoreTarget"
 	Maintenance_Restore_FullMethodName            = "/realmlog.v1.Maintenance/Restore"
+	Maintenance_PlanRestore_FullMethodName        = "/realmlog.v1.Maintenance/PlanRestore"
 	Maintenance_FenceMirror_FullMethodName        = "/realmlog.v1.Maintenance/FenceMirror"
 	Maintenance_ResolveFork_FullMethodName        = "/realmlog.v1.Maintenance/ResolveFork"
+	Maintenance_RetireRealm_FullMethodName        = "/realmlog.v1.Maintenance/RetireRealm"
 )
 
 // MaintenanceClient is the client API for Maintenance service.
@@ -41,8 +43,11 @@ type MaintenanceClient interface {
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error)
 	CheckRestoreTarget(ctx context.Context, in *CheckRestoreTargetRequest, opts ...grpc.CallOption) (*RestoreTarget, error)
 	Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreChunk, Incarnation], error)
+	// PlanRestore is Restore with dry_run. It is a method because an older node would ignore a field.
+	PlanRestore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreChunk, Incarnation], error)
 	FenceMirror(ctx context.Context, in *FenceRequest, opts ...grpc.CallOption) (*Incarnation, error)
 	ResolveFork(ctx context.Context, in *ResolveForkRequest, opts ...grpc.CallOption) (*ForkResolution, error)
+	RetireRealm(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*Retirement, error)
 }
 
 type maintenanceClient struct {
@@ -105,6 +110,19 @@ func (c *maintenanceClient) Restore(ctx context.Context, opts ...grpc.CallOption
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Maintenance_RestoreClient = grpc.ClientStreamingClient[RestoreChunk, Incarnation]
 
+func (c *maintenanceClient) PlanRestore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RestoreChunk, Incarnation], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Maintenance_ServiceDesc.Streams[2], Maintenance_PlanRestore_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[RestoreChunk, Incarnation]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Maintenance_PlanRestoreClient = grpc.ClientStreamingClient[RestoreChunk, Incarnation]
+
 func (c *maintenanceClient) FenceMirror(ctx context.Context, in *FenceRequest, opts ...grpc.CallOption) (*Incarnation, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Incarnation)
@@ -125,6 +143,16 @@ func (c *maintenanceClient) ResolveFork(ctx context.Context, in *ResolveForkRequ
 	return out, nil
 }
 
+func (c *maintenanceClient) RetireRealm(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*Retirement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Retirement)
+	err := c.cc.Invoke(ctx, Maintenance_RetireRealm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MaintenanceServer is the server API for Maintenance service.
 // All implementations must embed UnimplementedMaintenanceServer
 // for forward compatibility.
@@ -139,8 +167,11 @@ type MaintenanceServer interface {
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error
 	CheckRestoreTarget(context.Context, *CheckRestoreTargetRequest) (*RestoreTarget, error)
 	Restore(grpc.ClientStreamingServer[RestoreChunk, Incarnation]) error
+	// PlanRestore is Restore with dry_run. It is a method because an older node would ignore a field.
+	PlanRestore(grpc.ClientStreamingServer[RestoreChunk, Incarnation]) error
 	FenceMirror(context.Context, *FenceRequest) (*Incarnation, error)
 	ResolveFork(context.Context, *ResolveForkRequest) (*ForkResolution, error)
+	RetireRealm(context.Context, *RetireRequest) (*Retirement, error)
 	mustEmbedUnimplementedMaintenanceServer()
 }
 
@@ -163,11 +194,17 @@ func (UnimplementedMaintenanceServer) CheckRestoreTarget(context.Context, *Check
 func (UnimplementedMaintenanceServer) Restore(grpc.ClientStreamingServer[RestoreChunk, Incarnation]) error {
 	return status.Error(codes.Unimplemented, "method Restore not implemented")
 }
+func (UnimplementedMaintenanceServer) PlanRestore(grpc.ClientStreamingServer[RestoreChunk, Incarnation]) error {
+	return status.Error(codes.Unimplemented, "method PlanRestore not implemented")
+}
 func (UnimplementedMaintenanceServer) FenceMirror(context.Context, *FenceRequest) (*Incarnation, error) {
 	return nil, status.Error(codes.Unimplemented, "method FenceMirror not implemented")
 }
 func (UnimplementedMaintenanceServer) ResolveFork(context.Context, *ResolveForkRequest) (*ForkResolution, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveFork not implemented")
+}
+func (UnimplementedMaintenanceServer) RetireRealm(context.Context, *RetireRequest) (*Retirement, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetireRealm not implemented")
 }
 func (UnimplementedMaintenanceServer) mustEmbedUnimplementedMaintenanceServer() {}
 func (UnimplementedMaintenanceServer) testEmbeddedByValue()                     {}
@@ -244,6 +281,13 @@ func _Maintenance_Restore_Handler(srv interface{}, stream grpc.ServerStream) err
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Maintenance_RestoreServer = grpc.ClientStreamingServer[RestoreChunk, Incarnation]
 
+func _Maintenance_PlanRestore_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(MaintenanceServer).PlanRestore(&grpc.GenericServerStream[RestoreChunk, Incarnation]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Maintenance_PlanRestoreServer = grpc.ClientStreamingServer[RestoreChunk, Incarnation]
+
 func _Maintenance_FenceMirror_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FenceRequest)
 	if err := dec(in); err != nil {
@@ -280,6 +324,24 @@ func _Maintenance_ResolveFork_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Maintenance_RetireRealm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MaintenanceServer).RetireRealm(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Maintenance_RetireRealm_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MaintenanceServer).RetireRealm(ctx, req.(*RetireRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Maintenance_ServiceDesc is the grpc.ServiceDesc for Maintenance service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -303,6 +365,10 @@ var Maintenance_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "ResolveFork",
 			Handler:    _Maintenance_ResolveFork_Handler,
 		},
+		{
+			MethodName: "RetireRealm",
+			Handler:    _Maintenance_RetireRealm_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -313,6 +379,11 @@ var Maintenance_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Restore",
 			Handler:       _Maintenance_Restore_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "PlanRestore",
+			Handler:       _Maintenance_PlanRestore_Handler,
 			ClientStreams: true,
 		},
 	},

@@ -9,6 +9,7 @@ package realmlogv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -89,8 +90,12 @@ type Error struct {
 	Stream string `protobuf:"bytes,3,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Set for "wrong_expected_version"; -1 if the stream has no events.
 	CurrentVersion *int64 `protobuf:"zigzag64,4,opt,name=current_version,json=currentVersion,proto3,oneof" json:"current_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The history in which current_version is valid.
+	History uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
+	// Set for a "failed_precondition" whose request refers to another history.
+	Lost          *LostRange `protobuf:"bytes,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -151,6 +156,92 @@ func (x *Error) GetCurrentVersion() int64 {
 	return 0
 }
 
+func (x *Error) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Error) GetLost() *LostRange {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+// LostRange is the part of a log that a restore, another init or a resolved fork has removed.
+type LostRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Realm string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
+	// 1 if the point at which the histories diverge is unknown.
+	FirstPosition uint64 `protobuf:"varint,2,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	// 0 if it is unknown, as for a version.
+	LastPosition uint64 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// The realm name under which the removed events are still readable, if any.
+	Archive       string `protobuf:"bytes,4,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRange) Reset() {
+	*x = LostRange{}
+	mi := &file_realmlogv1_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRange) ProtoMessage() {}
+
+func (x *LostRange) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
+func (*LostRange) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LostRange) GetRealm() string {
+	if x != nil {
+		return x.Realm
+	}
+	return ""
+}
+
+func (x *LostRange) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *LostRange) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *LostRange) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
+}
+
 type NewEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique within the stream. A retry must reuse it.
@@ -168,7 +259,7 @@ type NewEvent struct {
 
 func (x *NewEvent) Reset() {
 	*x = NewEvent{}
-	mi := &file_realmlogv1_store_proto_msgTypes[1]
+	mi := &file_realmlogv1_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +271,7 @@ func (x *NewEvent) String() string {
 func (*NewEvent) ProtoMessage() {}
 
 func (x *NewEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[1]
+	mi := &file_realmlogv1_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +284,7 @@ func (x *NewEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewEvent.ProtoReflect.Descriptor instead.
 func (*NewEvent) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{1}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NewEvent) GetId() string {
@@ -246,14 +337,16 @@ type StreamAppend struct {
 	// Must be 0 unless expectation is EXPECTATION_VERSION.
 	ExpectedVersion int64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// Without events, this part of the append is a condition only.
-	Events        []*NewEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Events []*NewEvent `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	// The history in which expected_version was read. If that event is lost, the call fails with failed_precondition.
+	ExpectedHistory uint64 `protobuf:"fixed64,5,opt,name=expected_history,json=expectedHistory,proto3" json:"expected_history,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamAppend) Reset() {
 	*x = StreamAppend{}
-	mi := &file_realmlogv1_store_proto_msgTypes[2]
+	mi := &file_realmlogv1_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +358,7 @@ func (x *StreamAppend) String() string {
 func (*StreamAppend) ProtoMessage() {}
 
 func (x *StreamAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[2]
+	mi := &file_realmlogv1_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +371,7 @@ func (x *StreamAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamAppend.ProtoReflect.Descriptor instead.
 func (*StreamAppend) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{2}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StreamAppend) GetStream() string {
@@ -309,6 +402,13 @@ func (x *StreamAppend) GetEvents() []*NewEvent {
 	return nil
 }
 
+func (x *StreamAppend) GetExpectedHistory() uint64 {
+	if x != nil {
+		return x.ExpectedHistory
+	}
+	return 0
+}
+
 type AppendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Appends       []*StreamAppend        `protobuf:"bytes,1,rep,name=appends,proto3" json:"appends,omitempty"`
@@ -318,7 +418,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[3]
+	mi := &file_realmlogv1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +430,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[3]
+	mi := &file_realmlogv1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +443,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{3}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AppendRequest) GetAppends() []*StreamAppend {
@@ -360,14 +460,16 @@ type AppendResult struct {
 	// The position of the event with last_version; 0 for a condition.
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// True if an earlier attempt stored the events.
-	Duplicate     bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Duplicate bool `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// The history in which the versions and the position are valid.
+	History       uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_realmlogv1_store_proto_msgTypes[4]
+	mi := &file_realmlogv1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +481,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[4]
+	mi := &file_realmlogv1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +494,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{4}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AppendResult) GetFirstVersion() int64 {
@@ -423,6 +525,13 @@ func (x *AppendResult) GetDuplicate() bool {
 	return false
 }
 
+func (x *AppendResult) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One result per StreamAppend, in request order.
@@ -433,7 +542,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_realmlogv1_store_proto_msgTypes[5]
+	mi := &file_realmlogv1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +554,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[5]
+	mi := &file_realmlogv1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +567,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{5}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendResponse) GetResults() []*AppendResult {
@@ -474,14 +583,17 @@ type AppendBatch struct {
 	Requests []*AppendRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Optional: how long the newest request has waited in the client to be sent. It lets
 	// the node refuse a backlog that flow control hides from it, instead of serving it late.
-	QueueDelayMs  uint32 `protobuf:"varint,2,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
+	QueueDelayMs uint32 `protobuf:"varint,2,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
+	// Optional: the time after which the client waits for none of these requests. The
+	// node then refuses those that it has not passed to consensus.
+	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendBatch) Reset() {
 	*x = AppendBatch{}
-	mi := &file_realmlogv1_store_proto_msgTypes[6]
+	mi := &file_realmlogv1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +605,7 @@ func (x *AppendBatch) String() string {
 func (*AppendBatch) ProtoMessage() {}
 
 func (x *AppendBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[6]
+	mi := &file_realmlogv1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +618,7 @@ func (x *AppendBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatch.ProtoReflect.Descriptor instead.
 func (*AppendBatch) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{6}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendBatch) GetRequests() []*AppendRequest {
@@ -519,6 +631,13 @@ func (x *AppendBatch) GetRequests() []*AppendRequest {
 func (x *AppendBatch) GetQueueDelayMs() uint32 {
 	if x != nil {
 		return x.QueueDelayMs
+	}
+	return 0
+}
+
+func (x *AppendBatch) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -536,7 +655,7 @@ type AppendOutcome struct {
 
 func (x *AppendOutcome) Reset() {
 	*x = AppendOutcome{}
-	mi := &file_realmlogv1_store_proto_msgTypes[7]
+	mi := &file_realmlogv1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +667,7 @@ func (x *AppendOutcome) String() string {
 func (*AppendOutcome) ProtoMessage() {}
 
 func (x *AppendOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[7]
+	mi := &file_realmlogv1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +680,7 @@ func (x *AppendOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendOutcome.ProtoReflect.Descriptor instead.
 func (*AppendOutcome) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{7}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppendOutcome) GetSequence() uint64 {
@@ -594,7 +713,7 @@ type AppendOutcomeBatch struct {
 
 func (x *AppendOutcomeBatch) Reset() {
 	*x = AppendOutcomeBatch{}
-	mi := &file_realmlogv1_store_proto_msgTypes[8]
+	mi := &file_realmlogv1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +725,7 @@ func (x *AppendOutcomeBatch) String() string {
 func (*AppendOutcomeBatch) ProtoMessage() {}
 
 func (x *AppendOutcomeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[8]
+	mi := &file_realmlogv1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +738,7 @@ func (x *AppendOutcomeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendOutcomeBatch.ProtoReflect.Descriptor instead.
 func (*AppendOutcomeBatch) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{8}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendOutcomeBatch) GetOutcomes() []*AppendOutcome {
@@ -644,14 +763,16 @@ type Event struct {
 	Cursor         uint64 `protobuf:"varint,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	TimeUnixMicros int64  `protobuf:"varint,11,opt,name=time_unix_micros,json=timeUnixMicros,proto3" json:"time_unix_micros,omitempty"`
 	// True for the last event of an atomic append.
-	EndsAppend    bool `protobuf:"varint,12,opt,name=ends_append,json=endsAppend,proto3" json:"ends_append,omitempty"`
+	EndsAppend bool `protobuf:"varint,12,opt,name=ends_append,json=endsAppend,proto3" json:"ends_append,omitempty"`
+	// The history of the event's realm in which it was written.
+	History       uint64 `protobuf:"fixed64,13,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_realmlogv1_store_proto_msgTypes[9]
+	mi := &file_realmlogv1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +784,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[9]
+	mi := &file_realmlogv1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +797,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{9}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Event) GetId() string {
@@ -763,6 +884,13 @@ func (x *Event) GetEndsAppend() bool {
 	return false
 }
 
+func (x *Event) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 type ReadStreamRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -778,19 +906,18 @@ type ReadStreamRequest struct {
 	Wait bool `protobuf:"varint,6,opt,name=wait,proto3" json:"wait,omitempty"`
 	// Blocks until the stream's realm is readable up to this position.
 	MinPosition uint64 `protobuf:"varint,7,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
-	// The generation of the previous page. If a resolved fork has replaced an event before
-	// from_version, or the read is backward, the call fails with failed_precondition.
-	Generation *uint64 `protobuf:"varint,8,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
-	// The founding_id of the previous page. If the answering realm has been restored or
-	// founded again since, the call fails with failed_precondition.
-	FoundingId    *string `protobuf:"bytes,9,opt,name=founding_id,json=foundingId,proto3,oneof" json:"founding_id,omitempty"`
+	// The earlier form of history, as text.
+	FoundingId *string `protobuf:"bytes,9,opt,name=founding_id,json=foundingId,proto3,oneof" json:"founding_id,omitempty"`
+	// The history in which from_version was read, or 1 for the current one. If the
+	// event that the read continues is lost, the call fails with failed_precondition.
+	History       uint64 `protobuf:"fixed64,10,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadStreamRequest) Reset() {
 	*x = ReadStreamRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[10]
+	mi := &file_realmlogv1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +929,7 @@ func (x *ReadStreamRequest) String() string {
 func (*ReadStreamRequest) ProtoMessage() {}
 
 func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[10]
+	mi := &file_realmlogv1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +942,7 @@ func (x *ReadStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStreamRequest.ProtoReflect.Descriptor instead.
 func (*ReadStreamRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{10}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadStreamRequest) GetStream() string {
@@ -867,18 +994,18 @@ func (x *ReadStreamRequest) GetMinPosition() uint64 {
 	return 0
 }
 
-func (x *ReadStreamRequest) GetGeneration() uint64 {
-	if x != nil && x.Generation != nil {
-		return *x.Generation
-	}
-	return 0
-}
-
 func (x *ReadStreamRequest) GetFoundingId() string {
 	if x != nil && x.FoundingId != nil {
 		return *x.FoundingId
 	}
 	return ""
+}
+
+func (x *ReadStreamRequest) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 type StreamPage struct {
@@ -888,17 +1015,17 @@ type StreamPage struct {
 	Sealed      bool                   `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// Set for a stream of another realm.
 	Mirror *MirrorStatus `protobuf:"bytes,4,opt,name=mirror,proto3" json:"mirror,omitempty"`
-	// Counts the resolved forks of a mirrored realm. It is the next request's generation.
-	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Changes when the answering realm is restored or founded again. It is the next request's founding_id.
-	FoundingId    string `protobuf:"bytes,6,opt,name=founding_id,json=foundingId,proto3" json:"founding_id,omitempty"`
+	// The earlier form of history, as text.
+	FoundingId string `protobuf:"bytes,6,opt,name=founding_id,json=foundingId,proto3" json:"founding_id,omitempty"`
+	// The history in which the versions of the page are valid.
+	History       uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamPage) Reset() {
 	*x = StreamPage{}
-	mi := &file_realmlogv1_store_proto_msgTypes[11]
+	mi := &file_realmlogv1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1037,7 @@ func (x *StreamPage) String() string {
 func (*StreamPage) ProtoMessage() {}
 
 func (x *StreamPage) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[11]
+	mi := &file_realmlogv1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1050,7 @@ func (x *StreamPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPage.ProtoReflect.Descriptor instead.
 func (*StreamPage) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{11}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamPage) GetEvents() []*Event {
@@ -954,18 +1081,18 @@ func (x *StreamPage) GetMirror() *MirrorStatus {
 	return nil
 }
 
-func (x *StreamPage) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
 func (x *StreamPage) GetFoundingId() string {
 	if x != nil {
 		return x.FoundingId
 	}
 	return ""
+}
+
+func (x *StreamPage) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 type ReadEventsRequest struct {
@@ -980,7 +1107,7 @@ type ReadEventsRequest struct {
 	// Blocks a forward read until the cursor advances.
 	Wait        bool   `protobuf:"varint,6,opt,name=wait,proto3" json:"wait,omitempty"`
 	MinPosition uint64 `protobuf:"varint,7,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
-	// Includes the realm.
+	// Includes the realm, which may be a pattern, as in "site-*/inventory/".
 	StreamPrefix string   `protobuf:"bytes,8,opt,name=stream_prefix,json=streamPrefix,proto3" json:"stream_prefix,omitempty"`
 	Types        []string `protobuf:"bytes,9,rep,name=types,proto3" json:"types,omitempty"`
 	// Inclusive.
@@ -988,16 +1115,25 @@ type ReadEventsRequest struct {
 	// Exclusive.
 	UntilUnixMicros *int64 `protobuf:"varint,11,opt,name=until_unix_micros,json=untilUnixMicros,proto3,oneof" json:"until_unix_micros,omitempty"`
 	// As in ReadStreamRequest.
-	Generation *uint64 `protobuf:"varint,12,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
-	// As in ReadStreamRequest.
-	FoundingId    *string `protobuf:"bytes,13,opt,name=founding_id,json=foundingId,proto3,oneof" json:"founding_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FoundingId *string `protobuf:"bytes,13,opt,name=founding_id,json=foundingId,proto3,oneof" json:"founding_id,omitempty"`
+	// The history in which after was read, or 1 for the current one. With realm, after may then be a position.
+	History uint64 `protobuf:"fixed64,14,opt,name=history,proto3" json:"history,omitempty"`
+	// The token of the previous page, in place of after and history.
+	Token string `protobuf:"bytes,15,opt,name=token,proto3" json:"token,omitempty"`
+	// Unless it is empty, only the events of these realms or patterns match.
+	Origins []string `protobuf:"bytes,16,rep,name=origins,proto3" json:"origins,omitempty"`
+	// Replaces stream_prefix, which can then have the part before the first wildcard for a node of format version 1.
+	StreamPattern string `protobuf:"bytes,17,opt,name=stream_pattern,json=streamPattern,proto3" json:"stream_pattern,omitempty"`
+	// If it is positive, SubscribeEvents ends with status OK once it has sent
+	// this many events and Replay.PlanReplay can continue from its last page.
+	PlanAfterEvents uint64 `protobuf:"varint,18,opt,name=plan_after_events,json=planAfterEvents,proto3" json:"plan_after_events,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadEventsRequest) Reset() {
 	*x = ReadEventsRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[12]
+	mi := &file_realmlogv1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1145,7 @@ func (x *ReadEventsRequest) String() string {
 func (*ReadEventsRequest) ProtoMessage() {}
 
 func (x *ReadEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[12]
+	mi := &file_realmlogv1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1158,7 @@ func (x *ReadEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEventsRequest.ProtoReflect.Descriptor instead.
 func (*ReadEventsRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{12}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadEventsRequest) GetRealm() string {
@@ -1102,18 +1238,46 @@ func (x *ReadEventsRequest) GetUntilUnixMicros() int64 {
 	return 0
 }
 
-func (x *ReadEventsRequest) GetGeneration() uint64 {
-	if x != nil && x.Generation != nil {
-		return *x.Generation
-	}
-	return 0
-}
-
 func (x *ReadEventsRequest) GetFoundingId() string {
 	if x != nil && x.FoundingId != nil {
 		return *x.FoundingId
 	}
 	return ""
+}
+
+func (x *ReadEventsRequest) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *ReadEventsRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *ReadEventsRequest) GetOrigins() []string {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
+func (x *ReadEventsRequest) GetStreamPattern() string {
+	if x != nil {
+		return x.StreamPattern
+	}
+	return ""
+}
+
+func (x *ReadEventsRequest) GetPlanAfterEvents() uint64 {
+	if x != nil {
+		return x.PlanAfterEvents
+	}
+	return 0
 }
 
 // EventPage may be empty although end is false.
@@ -1126,16 +1290,18 @@ type EventPage struct {
 	// Set in the replay of one other realm.
 	Mirror *MirrorStatus `protobuf:"bytes,4,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// As in StreamPage.
-	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	// As in StreamPage.
-	FoundingId    string `protobuf:"bytes,6,opt,name=founding_id,json=foundingId,proto3" json:"founding_id,omitempty"`
+	FoundingId string `protobuf:"bytes,6,opt,name=founding_id,json=foundingId,proto3" json:"founding_id,omitempty"`
+	// The history in which cursor is valid.
+	History uint64 `protobuf:"fixed64,7,opt,name=history,proto3" json:"history,omitempty"`
+	// Resumes a forward replay after this page, also if the origins are merged in another order by then.
+	Token         string `protobuf:"bytes,8,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EventPage) Reset() {
 	*x = EventPage{}
-	mi := &file_realmlogv1_store_proto_msgTypes[13]
+	mi := &file_realmlogv1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1313,7 @@ func (x *EventPage) String() string {
 func (*EventPage) ProtoMessage() {}
 
 func (x *EventPage) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[13]
+	mi := &file_realmlogv1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1326,7 @@ func (x *EventPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventPage.ProtoReflect.Descriptor instead.
 func (*EventPage) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{13}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EventPage) GetEvents() []*Event {
@@ -1191,16 +1357,23 @@ func (x *EventPage) GetMirror() *MirrorStatus {
 	return nil
 }
 
-func (x *EventPage) GetGeneration() uint64 {
+func (x *EventPage) GetFoundingId() string {
 	if x != nil {
-		return x.Generation
+		return x.FoundingId
+	}
+	return ""
+}
+
+func (x *EventPage) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
 
-func (x *EventPage) GetFoundingId() string {
+func (x *EventPage) GetToken() string {
 	if x != nil {
-		return x.FoundingId
+		return x.Token
 	}
 	return ""
 }
@@ -1219,7 +1392,7 @@ type ListStreamsRequest struct {
 
 func (x *ListStreamsRequest) Reset() {
 	*x = ListStreamsRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[14]
+	mi := &file_realmlogv1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1404,7 @@ func (x *ListStreamsRequest) String() string {
 func (*ListStreamsRequest) ProtoMessage() {}
 
 func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[14]
+	mi := &file_realmlogv1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1417,7 @@ func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsRequest.ProtoReflect.Descriptor instead.
 func (*ListStreamsRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{14}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListStreamsRequest) GetPrefix() string {
@@ -1286,7 +1459,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_realmlogv1_store_proto_msgTypes[15]
+	mi := &file_realmlogv1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1471,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[15]
+	mi := &file_realmlogv1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1484,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{15}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamInfo) GetStream() string {
@@ -1345,7 +1518,7 @@ type StreamList struct {
 
 func (x *StreamList) Reset() {
 	*x = StreamList{}
-	mi := &file_realmlogv1_store_proto_msgTypes[16]
+	mi := &file_realmlogv1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1530,7 @@ func (x *StreamList) String() string {
 func (*StreamList) ProtoMessage() {}
 
 func (x *StreamList) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[16]
+	mi := &file_realmlogv1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1543,7 @@ func (x *StreamList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamList.ProtoReflect.Descriptor instead.
 func (*StreamList) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{16}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamList) GetStreams() []*StreamInfo {
@@ -1397,7 +1570,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[17]
+	mi := &file_realmlogv1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1582,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[17]
+	mi := &file_realmlogv1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1595,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{17}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusRequest) GetBrief() bool {
@@ -1446,18 +1619,30 @@ type Status struct {
 	Cursor uint64 `protobuf:"varint,7,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Ready  bool   `protobuf:"varint,8,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Why the node is not ready or refuses appends.
-	Detail        string          `protobuf:"bytes,9,opt,name=detail,proto3" json:"detail,omitempty"`
-	Release       string          `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`
-	Members       []*Member       `protobuf:"bytes,11,rep,name=members,proto3" json:"members,omitempty"`
-	Mirrors       []*MirrorStatus `protobuf:"bytes,12,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
-	Links         []*LinkStatus   `protobuf:"bytes,13,rep,name=links,proto3" json:"links,omitempty"`
+	Detail  string          `protobuf:"bytes,9,opt,name=detail,proto3" json:"detail,omitempty"`
+	Release string          `protobuf:"bytes,10,opt,name=release,proto3" json:"release,omitempty"`
+	Members []*Member       `protobuf:"bytes,11,rep,name=members,proto3" json:"members,omitempty"`
+	Mirrors []*MirrorStatus `protobuf:"bytes,12,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
+	Links   []*LinkStatus   `protobuf:"bytes,13,rep,name=links,proto3" json:"links,omitempty"`
+	// The format version that the realm has committed, and the highest that this node supports.
+	// A node that supports only version 1 reports neither.
+	FormatVersion    uint32       `protobuf:"varint,14,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	MaxFormatVersion uint32       `protobuf:"varint,15,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	Clock            *ClockStatus `protobuf:"bytes,16,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The count of appends that this node had committed, but the realm's log lacks.
+	DiscardedAppends uint64 `protobuf:"varint,17,opt,name=discarded_appends,json=discardedAppends,proto3" json:"discarded_appends,omitempty"`
+	// Absent unless the realm keeps a mirror on only some of its nodes.
+	Placement *PlacementStatus `protobuf:"bytes,18,opt,name=placement,proto3" json:"placement,omitempty"`
+	Storage   *StorageStatus   `protobuf:"bytes,19,opt,name=storage,proto3" json:"storage,omitempty"`
+	// The prefixes that the calling user may read. Empty if it may read every stream, or none.
+	ReadPrefixes  []string `protobuf:"bytes,20,rep,name=read_prefixes,json=readPrefixes,proto3" json:"read_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_realmlogv1_store_proto_msgTypes[18]
+	mi := &file_realmlogv1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1654,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[18]
+	mi := &file_realmlogv1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1667,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{18}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Status) GetRealm() string {
@@ -1576,20 +1761,437 @@ func (x *Status) GetLinks() []*LinkStatus {
 	return nil
 }
 
+func (x *Status) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Status) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
+	}
+	return 0
+}
+
+func (x *Status) GetClock() *ClockStatus {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+func (x *Status) GetDiscardedAppends() uint64 {
+	if x != nil {
+		return x.DiscardedAppends
+	}
+	return 0
+}
+
+func (x *Status) GetPlacement() *PlacementStatus {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+func (x *Status) GetStorage() *StorageStatus {
+	if x != nil {
+		return x.Storage
+	}
+	return nil
+}
+
+func (x *Status) GetReadPrefixes() []string {
+	if x != nil {
+		return x.ReadPrefixes
+	}
+	return nil
+}
+
+type StorageStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of the events and their indexes, and its limit or 0.
+	UsedBytes   int64 `protobuf:"varint,1,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	BudgetBytes int64 `protobuf:"varint,2,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	// Why the node keeps events beyond its budget.
+	Blocker string `protobuf:"bytes,3,opt,name=blocker,proto3" json:"blocker,omitempty"`
+	// Absent without growth, or if the budget will end it.
+	DaysUntilFull *float64 `protobuf:"fixed64,4,opt,name=days_until_full,json=daysUntilFull,proto3,oneof" json:"days_until_full,omitempty"`
+	// Set on the leader while its uploads fail.
+	ArchiveError string `protobuf:"bytes,5,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
+	// The logs of which a part is archived or deleted.
+	Logs          []*StoredLog `protobuf:"bytes,6,rep,name=logs,proto3" json:"logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StorageStatus) Reset() {
+	*x = StorageStatus{}
+	mi := &file_realmlogv1_store_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorageStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorageStatus) ProtoMessage() {}
+
+func (x *StorageStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorageStatus.ProtoReflect.Descriptor instead.
+func (*StorageStatus) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *StorageStatus) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *StorageStatus) GetBudgetBytes() int64 {
+	if x != nil {
+		return x.BudgetBytes
+	}
+	return 0
+}
+
+func (x *StorageStatus) GetBlocker() string {
+	if x != nil {
+		return x.Blocker
+	}
+	return ""
+}
+
+func (x *StorageStatus) GetDaysUntilFull() float64 {
+	if x != nil && x.DaysUntilFull != nil {
+		return *x.DaysUntilFull
+	}
+	return 0
+}
+
+func (x *StorageStatus) GetArchiveError() string {
+	if x != nil {
+		return x.ArchiveError
+	}
+	return ""
+}
+
+func (x *StorageStatus) GetLogs() []*StoredLog {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+type StoredLog struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FirstLocalPosition uint64                 `protobuf:"varint,2,opt,name=first_local_position,json=firstLocalPosition,proto3" json:"first_local_position,omitempty"`
+	ArchivedPosition   uint64                 `protobuf:"varint,3,opt,name=archived_position,json=archivedPosition,proto3" json:"archived_position,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *StoredLog) Reset() {
+	*x = StoredLog{}
+	mi := &file_realmlogv1_store_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredLog) ProtoMessage() {}
+
+func (x *StoredLog) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredLog.ProtoReflect.Descriptor instead.
+func (*StoredLog) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *StoredLog) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StoredLog) GetFirstLocalPosition() uint64 {
+	if x != nil {
+		return x.FirstLocalPosition
+	}
+	return 0
+}
+
+func (x *StoredLog) GetArchivedPosition() uint64 {
+	if x != nil {
+		return x.ArchivedPosition
+	}
+	return 0
+}
+
+// The segments that a realm keeps on three of its nodes.
+type PlacementStatus struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Segments uint64                 `protobuf:"varint,1,opt,name=segments,proto3" json:"segments,omitempty"`
+	// Those with a node that is unreachable, damaged or still copying, and their length.
+	UnderReplicatedSegments uint64           `protobuf:"varint,2,opt,name=under_replicated_segments,json=underReplicatedSegments,proto3" json:"under_replicated_segments,omitempty"`
+	UnderReplicatedEvents   uint64           `protobuf:"varint,3,opt,name=under_replicated_events,json=underReplicatedEvents,proto3" json:"under_replicated_events,omitempty"`
+	Nodes                   []*NodePlacement `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *PlacementStatus) Reset() {
+	*x = PlacementStatus{}
+	mi := &file_realmlogv1_store_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementStatus) ProtoMessage() {}
+
+func (x *PlacementStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementStatus.ProtoReflect.Descriptor instead.
+func (*PlacementStatus) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *PlacementStatus) GetSegments() uint64 {
+	if x != nil {
+		return x.Segments
+	}
+	return 0
+}
+
+func (x *PlacementStatus) GetUnderReplicatedSegments() uint64 {
+	if x != nil {
+		return x.UnderReplicatedSegments
+	}
+	return 0
+}
+
+func (x *PlacementStatus) GetUnderReplicatedEvents() uint64 {
+	if x != nil {
+		return x.UnderReplicatedEvents
+	}
+	return 0
+}
+
+func (x *PlacementStatus) GetNodes() []*NodePlacement {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// The share of one member in the placed segments.
+type NodePlacement struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Events uint64                 `protobuf:"varint,2,opt,name=events,proto3" json:"events,omitempty"`
+	// The member gives up its segments, to be removed.
+	Draining      bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodePlacement) Reset() {
+	*x = NodePlacement{}
+	mi := &file_realmlogv1_store_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodePlacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodePlacement) ProtoMessage() {}
+
+func (x *NodePlacement) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodePlacement.ProtoReflect.Descriptor instead.
+func (*NodePlacement) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *NodePlacement) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodePlacement) GetEvents() uint64 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
+}
+
+func (x *NodePlacement) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+// The realm clock, which drives schedules and commit times.
+type ClockStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	// The time since the realm clock started or last stepped.
+	Age *durationpb.Duration `protobuf:"bytes,2,opt,name=age,proto3" json:"age,omitempty"`
+	// How far the median of the system clocks is ahead of the realm clock. 0 unless a step is pending.
+	SystemOffset *durationpb.Duration `protobuf:"bytes,3,opt,name=system_offset,json=systemOffset,proto3" json:"system_offset,omitempty"`
+	// How far commit times are ahead of the realm clock. 0 except after a step back.
+	CommitTimeOffset *durationpb.Duration `protobuf:"bytes,4,opt,name=commit_time_offset,json=commitTimeOffset,proto3" json:"commit_time_offset,omitempty"`
+	// True while schedules wait for a confirmation of the time after a restart of all nodes.
+	Unconfirmed   bool `protobuf:"varint,5,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockStatus) Reset() {
+	*x = ClockStatus{}
+	mi := &file_realmlogv1_store_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockStatus) ProtoMessage() {}
+
+func (x *ClockStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_realmlogv1_store_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockStatus.ProtoReflect.Descriptor instead.
+func (*ClockStatus) Descriptor() ([]byte, []int) {
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ClockStatus) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *ClockStatus) GetAge() *durationpb.Duration {
+	if x != nil {
+		return x.Age
+	}
+	return nil
+}
+
+func (x *ClockStatus) GetSystemOffset() *durationpb.Duration {
+	if x != nil {
+		return x.SystemOffset
+	}
+	return nil
+}
+
+func (x *ClockStatus) GetCommitTimeOffset() *durationpb.Duration {
+	if x != nil {
+		return x.CommitTimeOffset
+	}
+	return nil
+}
+
+func (x *ClockStatus) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	PeerAddress   string                 `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	GrpcAddress   string                 `protobuf:"bytes,3,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
-	HttpAddress   string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	Learner       bool                   `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PeerAddress string                 `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	GrpcAddress string                 `protobuf:"bytes,3,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
+	HttpAddress string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	Learner     bool                   `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
+	// The answering node has heard from the member in the last 2.5 s.
+	Reachable bool `protobuf:"varint,6,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	// The member is reachable, caught up and in contact with a leader.
+	Serving bool `protobuf:"varint,7,opt,name=serving,proto3" json:"serving,omitempty"`
+	// A storage node holds segments of mirrors and never votes.
+	Storage       bool `protobuf:"varint,8,opt,name=storage,proto3" json:"storage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_realmlogv1_store_proto_msgTypes[19]
+	mi := &file_realmlogv1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +2203,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[19]
+	mi := &file_realmlogv1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +2216,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{19}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Member) GetName() string {
@@ -1652,6 +2254,27 @@ func (x *Member) GetLearner() bool {
 	return false
 }
 
+func (x *Member) GetReachable() bool {
+	if x != nil {
+		return x.Reachable
+	}
+	return false
+}
+
+func (x *Member) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
+func (x *Member) GetStorage() bool {
+	if x != nil {
+		return x.Storage
+	}
+	return false
+}
+
 // MirrorStatus says how current the local copy of another realm's log is.
 type MirrorStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1665,13 +2288,19 @@ type MirrorStatus struct {
 	Fork string `protobuf:"bytes,6,opt,name=fork,proto3" json:"fork,omitempty"`
 	// Readable events that this node has yet to index, during a catch-up.
 	UnindexedEvents uint64 `protobuf:"varint,7,opt,name=unindexed_events,json=unindexedEvents,proto3" json:"unindexed_events,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The copy lacks events that the origin has not exported to the local realm.
+	Filtered bool `protobuf:"varint,8,opt,name=filtered,proto3" json:"filtered,omitempty"`
+	// No link to the origin is expected.
+	Retired bool `protobuf:"varint,9,opt,name=retired,proto3" json:"retired,omitempty"`
+	// Set in a status, but not in a page.
+	Health        *RealmHealth `protobuf:"bytes,10,opt,name=health,proto3" json:"health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MirrorStatus) Reset() {
 	*x = MirrorStatus{}
-	mi := &file_realmlogv1_store_proto_msgTypes[20]
+	mi := &file_realmlogv1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +2312,7 @@ func (x *MirrorStatus) String() string {
 func (*MirrorStatus) ProtoMessage() {}
 
 func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[20]
+	mi := &file_realmlogv1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +2325,7 @@ func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorStatus.ProtoReflect.Descriptor instead.
 func (*MirrorStatus) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{20}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MirrorStatus) GetRealm() string {
@@ -1748,6 +2377,27 @@ func (x *MirrorStatus) GetUnindexedEvents() uint64 {
 	return 0
 }
 
+func (x *MirrorStatus) GetFiltered() bool {
+	if x != nil {
+		return x.Filtered
+	}
+	return false
+}
+
+func (x *MirrorStatus) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
+func (x *MirrorStatus) GetHealth() *RealmHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 type LinkStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Realm       string                 `protobuf:"bytes,1,opt,name=realm,proto3" json:"realm,omitempty"`
@@ -1760,15 +2410,21 @@ type LinkStatus struct {
 	// Absent if the backlog is not shrinking.
 	DrainSeconds *float64 `protobuf:"fixed64,7,opt,name=drain_seconds,json=drainSeconds,proto3,oneof" json:"drain_seconds,omitempty"`
 	// The nodes at the two ends while the link is connected.
-	Node          string `protobuf:"bytes,8,opt,name=node,proto3" json:"node,omitempty"`
-	RemoteNode    string `protobuf:"bytes,9,opt,name=remote_node,json=remoteNode,proto3" json:"remote_node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Node       string `protobuf:"bytes,8,opt,name=node,proto3" json:"node,omitempty"`
+	RemoteNode string `protobuf:"bytes,9,opt,name=remote_node,json=remoteNode,proto3" json:"remote_node,omitempty"`
+	// The lower of the format versions of the two realms while the link is connected.
+	FormatVersion uint32 `protobuf:"varint,10,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The other realm answers but takes no local events, because it mirrors another history of the local realm.
+	RejectsHistory bool `protobuf:"varint,11,opt,name=rejects_history,json=rejectsHistory,proto3" json:"rejects_history,omitempty"`
+	// The other realm gets the whole local log only because the link has format version 1.
+	ExceedsExports bool `protobuf:"varint,12,opt,name=exceeds_exports,json=exceedsExports,proto3" json:"exceeds_exports,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_realmlogv1_store_proto_msgTypes[21]
+	mi := &file_realmlogv1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +2436,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[21]
+	mi := &file_realmlogv1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +2449,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{21}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LinkStatus) GetRealm() string {
@@ -1859,6 +2515,27 @@ func (x *LinkStatus) GetRemoteNode() string {
 	return ""
 }
 
+func (x *LinkStatus) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetRejectsHistory() bool {
+	if x != nil {
+		return x.RejectsHistory
+	}
+	return false
+}
+
+func (x *LinkStatus) GetExceedsExports() bool {
+	if x != nil {
+		return x.ExceedsExports
+	}
+	return false
+}
+
 type InitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1867,7 +2544,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[22]
+	mi := &file_realmlogv1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +2556,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[22]
+	mi := &file_realmlogv1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2569,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{22}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{28}
 }
 
 type RemoveMemberRequest struct {
@@ -1904,7 +2581,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_realmlogv1_store_proto_msgTypes[23]
+	mi := &file_realmlogv1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2593,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[23]
+	mi := &file_realmlogv1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2606,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{23}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1947,7 +2624,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_realmlogv1_store_proto_msgTypes[24]
+	mi := &file_realmlogv1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2636,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_realmlogv1_store_proto_msgTypes[24]
+	mi := &file_realmlogv1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,50 +2649,61 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_realmlogv1_store_proto_rawDescGZIP(), []int{24}
+	return file_realmlogv1_store_proto_rawDescGZIP(), []int{30}
 }
 
 var File_realmlogv1_store_proto protoreflect.FileDescriptor
 
 const file_realmlogv1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x16realmlogv1/store.proto\x12\vrealmlog.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\x01\n" +
+	"\x16realmlogv1/store.proto\x12\vrealmlog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17realmlogv1/health.proto\"\xd5\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\tR\x06stream\x12,\n" +
-	"\x0fcurrent_version\x18\x04 \x01(\x12H\x00R\x0ecurrentVersion\x88\x01\x01B\x12\n" +
-	"\x10_current_version\"\x8a\x01\n" +
+	"\x0fcurrent_version\x18\x04 \x01(\x12H\x00R\x0ecurrentVersion\x88\x01\x01\x12\x18\n" +
+	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12*\n" +
+	"\x04lost\x18\x06 \x01(\v2\x16.realmlog.v1.LostRangeR\x04lostB\x12\n" +
+	"\x10_current_version\"\x87\x01\n" +
+	"\tLostRange\x12\x14\n" +
+	"\x05realm\x18\x01 \x01(\tR\x05realm\x12%\n" +
+	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
+	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12\x18\n" +
+	"\aarchive\x18\x04 \x01(\tR\aarchive\"\x8a\x01\n" +
 	"\bNewEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12\x16\n" +
 	"\x06binary\x18\x05 \x01(\bR\x06binary\x12\x12\n" +
-	"\x04seal\x18\x06 \x01(\bR\x04seal\"\xbc\x01\n" +
+	"\x04seal\x18\x06 \x01(\bR\x04seal\"\xe7\x01\n" +
 	"\fStreamAppend\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12:\n" +
 	"\vexpectation\x18\x02 \x01(\x0e2\x18.realmlog.v1.ExpectationR\vexpectation\x12)\n" +
 	"\x10expected_version\x18\x03 \x01(\x03R\x0fexpectedVersion\x12-\n" +
-	"\x06events\x18\x04 \x03(\v2\x15.realmlog.v1.NewEventR\x06events\"D\n" +
+	"\x06events\x18\x04 \x03(\v2\x15.realmlog.v1.NewEventR\x06events\x12)\n" +
+	"\x10expected_history\x18\x05 \x01(\x06R\x0fexpectedHistory\"D\n" +
 	"\rAppendRequest\x123\n" +
-	"\aappends\x18\x01 \x03(\v2\x19.realmlog.v1.StreamAppendR\aappends\"\x90\x01\n" +
+	"\aappends\x18\x01 \x03(\v2\x19.realmlog.v1.StreamAppendR\aappends\"\xaa\x01\n" +
 	"\fAppendResult\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x12R\ffirstVersion\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x12R\vlastVersion\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
-	"\tduplicate\x18\x04 \x01(\bR\tduplicate\"E\n" +
+	"\tduplicate\x18\x04 \x01(\bR\tduplicate\x12\x18\n" +
+	"\ahistory\x18\x05 \x01(\x06R\ahistory\"E\n" +
 	"\x0eAppendResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.realmlog.v1.AppendResultR\aresults\"k\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.realmlog.v1.AppendResultR\aresults\"\x8a\x01\n" +
 	"\vAppendBatch\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.realmlog.v1.AppendRequestR\brequests\x12$\n" +
-	"\x0equeue_delay_ms\x18\x02 \x01(\rR\fqueueDelayMs\"\x8a\x01\n" +
+	"\x0equeue_delay_ms\x18\x02 \x01(\rR\fqueueDelayMs\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x8a\x01\n" +
 	"\rAppendOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x123\n" +
 	"\aresults\x18\x02 \x03(\v2\x19.realmlog.v1.AppendResultR\aresults\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.realmlog.v1.ErrorR\x05error\"L\n" +
 	"\x12AppendOutcomeBatch\x126\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x1a.realmlog.v1.AppendOutcomeR\boutcomes\"\xb8\x02\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x1a.realmlog.v1.AppendOutcomeR\boutcomes\"\xd2\x02\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x12\n" +
@@ -2030,7 +2718,8 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	" \x01(\x04R\x06cursor\x12(\n" +
 	"\x10time_unix_micros\x18\v \x01(\x03R\x0etimeUnixMicros\x12\x1f\n" +
 	"\vends_append\x18\f \x01(\bR\n" +
-	"endsAppend\"\xcd\x02\n" +
+	"endsAppend\x12\x18\n" +
+	"\ahistory\x18\r \x01(\x06R\ahistory\"\xb9\x02\n" +
 	"\x11ReadStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12&\n" +
 	"\ffrom_version\x18\x02 \x01(\x03H\x00R\vfromVersion\x88\x01\x01\x12\x1a\n" +
@@ -2038,26 +2727,22 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x12\n" +
 	"\x04wait\x18\x06 \x01(\bR\x04wait\x12!\n" +
-	"\fmin_position\x18\a \x01(\x04R\vminPosition\x12#\n" +
-	"\n" +
-	"generation\x18\b \x01(\x04H\x01R\n" +
-	"generation\x88\x01\x01\x12$\n" +
-	"\vfounding_id\x18\t \x01(\tH\x02R\n" +
-	"foundingId\x88\x01\x01B\x0f\n" +
-	"\r_from_versionB\r\n" +
-	"\v_generationB\x0e\n" +
-	"\f_founding_id\"\xe7\x01\n" +
+	"\fmin_position\x18\a \x01(\x04R\vminPosition\x12$\n" +
+	"\vfounding_id\x18\t \x01(\tH\x01R\n" +
+	"foundingId\x88\x01\x01\x12\x18\n" +
+	"\ahistory\x18\n" +
+	" \x01(\x06R\ahistoryB\x0f\n" +
+	"\r_from_versionB\x0e\n" +
+	"\f_founding_idJ\x04\b\b\x10\t\"\xe7\x01\n" +
 	"\n" +
 	"StreamPage\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.realmlog.v1.EventR\x06events\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x12R\vlastVersion\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\bR\x06sealed\x121\n" +
-	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\x12\x1f\n" +
+	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x1f\n" +
 	"\vfounding_id\x18\x06 \x01(\tR\n" +
-	"foundingId\"\xf1\x03\n" +
+	"foundingId\x12\x18\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistoryJ\x04\b\x05\x10\x06\"\xe0\x04\n" +
 	"\x11ReadEventsRequest\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
@@ -2070,26 +2755,26 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x05types\x18\t \x03(\tR\x05types\x12/\n" +
 	"\x11since_unix_micros\x18\n" +
 	" \x01(\x03H\x00R\x0fsinceUnixMicros\x88\x01\x01\x12/\n" +
-	"\x11until_unix_micros\x18\v \x01(\x03H\x01R\x0funtilUnixMicros\x88\x01\x01\x12#\n" +
-	"\n" +
-	"generation\x18\f \x01(\x04H\x02R\n" +
-	"generation\x88\x01\x01\x12$\n" +
-	"\vfounding_id\x18\r \x01(\tH\x03R\n" +
-	"foundingId\x88\x01\x01B\x14\n" +
+	"\x11until_unix_micros\x18\v \x01(\x03H\x01R\x0funtilUnixMicros\x88\x01\x01\x12$\n" +
+	"\vfounding_id\x18\r \x01(\tH\x02R\n" +
+	"foundingId\x88\x01\x01\x12\x18\n" +
+	"\ahistory\x18\x0e \x01(\x06R\ahistory\x12\x14\n" +
+	"\x05token\x18\x0f \x01(\tR\x05token\x12\x18\n" +
+	"\aorigins\x18\x10 \x03(\tR\aorigins\x12%\n" +
+	"\x0estream_pattern\x18\x11 \x01(\tR\rstreamPattern\x12*\n" +
+	"\x11plan_after_events\x18\x12 \x01(\x04R\x0fplanAfterEventsB\x14\n" +
 	"\x12_since_unix_microsB\x14\n" +
-	"\x12_until_unix_microsB\r\n" +
-	"\v_generationB\x0e\n" +
-	"\f_founding_id\"\xd5\x01\n" +
+	"\x12_until_unix_microsB\x0e\n" +
+	"\f_founding_idJ\x04\b\f\x10\r\"\xeb\x01\n" +
 	"\tEventPage\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.realmlog.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\bR\x03end\x121\n" +
-	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\x12\x1f\n" +
+	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x1f\n" +
 	"\vfounding_id\x18\x06 \x01(\tR\n" +
-	"foundingId\"n\n" +
+	"foundingId\x12\x18\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\x12\x14\n" +
+	"\x05token\x18\b \x01(\tR\x05tokenJ\x04\b\x05\x10\x06\"n\n" +
 	"\x12ListStreamsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -2105,7 +2790,7 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\astreams\x18\x01 \x03(\v2\x17.realmlog.v1.StreamInfoR\astreams\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\bR\x03end\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05brief\x18\x01 \x01(\bR\x05brief\"\x83\x03\n" +
+	"\x05brief\x18\x01 \x01(\bR\x05brief\"\xcc\x05\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -2120,13 +2805,51 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	" \x01(\tR\arelease\x12-\n" +
 	"\amembers\x18\v \x03(\v2\x13.realmlog.v1.MemberR\amembers\x123\n" +
 	"\amirrors\x18\f \x03(\v2\x19.realmlog.v1.MirrorStatusR\amirrors\x12-\n" +
-	"\x05links\x18\r \x03(\v2\x17.realmlog.v1.LinkStatusR\x05links\"\x9f\x01\n" +
+	"\x05links\x18\r \x03(\v2\x17.realmlog.v1.LinkStatusR\x05links\x12%\n" +
+	"\x0eformat_version\x18\x0e \x01(\rR\rformatVersion\x12,\n" +
+	"\x12max_format_version\x18\x0f \x01(\rR\x10maxFormatVersion\x12.\n" +
+	"\x05clock\x18\x10 \x01(\v2\x18.realmlog.v1.ClockStatusR\x05clock\x12+\n" +
+	"\x11discarded_appends\x18\x11 \x01(\x04R\x10discardedAppends\x12:\n" +
+	"\tplacement\x18\x12 \x01(\v2\x1c.realmlog.v1.PlacementStatusR\tplacement\x124\n" +
+	"\astorage\x18\x13 \x01(\v2\x1a.realmlog.v1.StorageStatusR\astorage\x12#\n" +
+	"\rread_prefixes\x18\x14 \x03(\tR\freadPrefixes\"\xfd\x01\n" +
+	"\rStorageStatus\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12!\n" +
+	"\fbudget_bytes\x18\x02 \x01(\x03R\vbudgetBytes\x12\x18\n" +
+	"\ablocker\x18\x03 \x01(\tR\ablocker\x12+\n" +
+	"\x0fdays_until_full\x18\x04 \x01(\x01H\x00R\rdaysUntilFull\x88\x01\x01\x12#\n" +
+	"\rarchive_error\x18\x05 \x01(\tR\farchiveError\x12*\n" +
+	"\x04logs\x18\x06 \x03(\v2\x16.realmlog.v1.StoredLogR\x04logsB\x12\n" +
+	"\x10_days_until_full\"~\n" +
+	"\tStoredLog\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
+	"\x14first_local_position\x18\x02 \x01(\x04R\x12firstLocalPosition\x12+\n" +
+	"\x11archived_position\x18\x03 \x01(\x04R\x10archivedPosition\"\xd3\x01\n" +
+	"\x0fPlacementStatus\x12\x1a\n" +
+	"\bsegments\x18\x01 \x01(\x04R\bsegments\x12:\n" +
+	"\x19under_replicated_segments\x18\x02 \x01(\x04R\x17underReplicatedSegments\x126\n" +
+	"\x17under_replicated_events\x18\x03 \x01(\x04R\x15underReplicatedEvents\x120\n" +
+	"\x05nodes\x18\x04 \x03(\v2\x1a.realmlog.v1.NodePlacementR\x05nodes\"W\n" +
+	"\rNodePlacement\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06events\x18\x02 \x01(\x04R\x06events\x12\x1a\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\"\x95\x02\n" +
+	"\vClockStatus\x12.\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12+\n" +
+	"\x03age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12>\n" +
+	"\rsystem_offset\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fsystemOffset\x12G\n" +
+	"\x12commit_time_offset\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x10commitTimeOffset\x12 \n" +
+	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\"\xf1\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fgrpc_address\x18\x03 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\x12\x18\n" +
-	"\alearner\x18\x05 \x01(\bR\alearner\"\x93\x02\n" +
+	"\alearner\x18\x05 \x01(\bR\alearner\x12\x1c\n" +
+	"\treachable\x18\x06 \x01(\bR\treachable\x12\x18\n" +
+	"\aserving\x18\a \x01(\bR\aserving\x12\x18\n" +
+	"\astorage\x18\b \x01(\bR\astorage\"\xfb\x02\n" +
 	"\fMirrorStatus\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12'\n" +
@@ -2134,7 +2857,11 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\flast_contact\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vlastContact\x12*\n" +
 	"\x11events_per_second\x18\x05 \x01(\x01R\x0feventsPerSecond\x12\x12\n" +
 	"\x04fork\x18\x06 \x01(\tR\x04fork\x12)\n" +
-	"\x10unindexed_events\x18\a \x01(\x04R\x0funindexedEvents\"\xe5\x02\n" +
+	"\x10unindexed_events\x18\a \x01(\x04R\x0funindexedEvents\x12\x1a\n" +
+	"\bfiltered\x18\b \x01(\bR\bfiltered\x12\x18\n" +
+	"\aretired\x18\t \x01(\bR\aretired\x120\n" +
+	"\x06health\x18\n" +
+	" \x01(\v2\x18.realmlog.v1.RealmHealthR\x06health\"\xde\x03\n" +
 	"\n" +
 	"LinkStatus\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x1c\n" +
@@ -2146,7 +2873,11 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\rdrain_seconds\x18\a \x01(\x01H\x00R\fdrainSeconds\x88\x01\x01\x12\x12\n" +
 	"\x04node\x18\b \x01(\tR\x04node\x12\x1f\n" +
 	"\vremote_node\x18\t \x01(\tR\n" +
-	"remoteNodeB\x10\n" +
+	"remoteNode\x12%\n" +
+	"\x0eformat_version\x18\n" +
+	" \x01(\rR\rformatVersion\x12'\n" +
+	"\x0frejects_history\x18\v \x01(\bR\x0erejectsHistory\x12'\n" +
+	"\x0fexceeds_exports\x18\f \x01(\bR\x0eexceedsExportsB\x10\n" +
 	"\x0e_drain_seconds\"\r\n" +
 	"\vInitRequest\")\n" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
@@ -2187,82 +2918,101 @@ func file_realmlogv1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_realmlogv1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_realmlogv1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_realmlogv1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_realmlogv1_store_proto_goTypes = []any{
 	(Expectation)(0),              // 0: realmlog.v1.Expectation
 	(*Error)(nil),                 // 1: realmlog.v1.Error
-	(*NewEvent)(nil),              // 2: realmlog.v1.NewEvent
-	(*StreamAppend)(nil),          // 3: realmlog.v1.StreamAppend
-	(*AppendRequest)(nil),         // 4: realmlog.v1.AppendRequest
-	(*AppendResult)(nil),          // 5: realmlog.v1.AppendResult
-	(*AppendResponse)(nil),        // 6: realmlog.v1.AppendResponse
-	(*AppendBatch)(nil),           // 7: realmlog.v1.AppendBatch
-	(*AppendOutcome)(nil),         // 8: realmlog.v1.AppendOutcome
-	(*AppendOutcomeBatch)(nil),    // 9: realmlog.v1.AppendOutcomeBatch
-	(*Event)(nil),                 // 10: realmlog.v1.Event
-	(*ReadStreamRequest)(nil),     // 11: realmlog.v1.ReadStreamRequest
-	(*StreamPage)(nil),            // 12: realmlog.v1.StreamPage
-	(*ReadEventsRequest)(nil),     // 13: realmlog.v1.ReadEventsRequest
-	(*EventPage)(nil),             // 14: realmlog.v1.EventPage
-	(*ListStreamsRequest)(nil),    // 15: realmlog.v1.ListStreamsRequest
-	(*StreamInfo)(nil),            // 16: realmlog.v1.StreamInfo
-	(*StreamList)(nil),            // 17: realmlog.v1.StreamList
-	(*StatusRequest)(nil),         // 18: realmlog.v1.StatusRequest
-	(*Status)(nil),                // 19: realmlog.v1.Status
-	(*Member)(nil),                // 20: realmlog.v1.Member
-	(*MirrorStatus)(nil),          // 21: realmlog.v1.MirrorStatus
-	(*LinkStatus)(nil),            // 22: realmlog.v1.LinkStatus
-	(*InitRequest)(nil),           // 23: realmlog.v1.InitRequest
-	(*RemoveMemberRequest)(nil),   // 24: realmlog.v1.RemoveMemberRequest
-	(*AdminResponse)(nil),         // 25: realmlog.v1.AdminResponse
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*LostRange)(nil),             // 2: realmlog.v1.LostRange
+	(*NewEvent)(nil),              // 3: realmlog.v1.NewEvent
+	(*StreamAppend)(nil),          // 4: realmlog.v1.StreamAppend
+	(*AppendRequest)(nil),         // 5: realmlog.v1.AppendRequest
+	(*AppendResult)(nil),          // 6: realmlog.v1.AppendResult
+	(*AppendResponse)(nil),        // 7: realmlog.v1.AppendResponse
+	(*AppendBatch)(nil),           // 8: realmlog.v1.AppendBatch
+	(*AppendOutcome)(nil),         // 9: realmlog.v1.AppendOutcome
+	(*AppendOutcomeBatch)(nil),    // 10: realmlog.v1.AppendOutcomeBatch
+	(*Event)(nil),                 // 11: realmlog.v1.Event
+	(*ReadStreamRequest)(nil),     // 12: realmlog.v1.ReadStreamRequest
+	(*StreamPage)(nil),            // 13: realmlog.v1.StreamPage
+	(*ReadEventsRequest)(nil),     // 14: realmlog.v1.ReadEventsRequest
+	(*EventPage)(nil),             // 15: realmlog.v1.EventPage
+	(*ListStreamsRequest)(nil),    // 16: realmlog.v1.ListStreamsRequest
+	(*StreamInfo)(nil),            // 17: realmlog.v1.StreamInfo
+	(*StreamList)(nil),            // 18: realmlog.v1.StreamList
+	(*StatusRequest)(nil),         // 19: realmlog.v1.StatusRequest
+	(*Status)(nil),                // 20: realmlog.v1.Status
+	(*StorageStatus)(nil),         // 21: realmlog.v1.StorageStatus
+	(*StoredLog)(nil),             // 22: realmlog.v1.StoredLog
+	(*PlacementStatus)(nil),       // 23: realmlog.v1.PlacementStatus
+	(*NodePlacement)(nil),         // 24: realmlog.v1.NodePlacement
+	(*ClockStatus)(nil),           // 25: realmlog.v1.ClockStatus
+	(*Member)(nil),                // 26: realmlog.v1.Member
+	(*MirrorStatus)(nil),          // 27: realmlog.v1.MirrorStatus
+	(*LinkStatus)(nil),            // 28: realmlog.v1.LinkStatus
+	(*InitRequest)(nil),           // 29: realmlog.v1.InitRequest
+	(*RemoveMemberRequest)(nil),   // 30: realmlog.v1.RemoveMemberRequest
+	(*AdminResponse)(nil),         // 31: realmlog.v1.AdminResponse
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 33: google.protobuf.Duration
+	(*RealmHealth)(nil),           // 34: realmlog.v1.RealmHealth
 }
 var file_realmlogv1_store_proto_depIdxs = []int32{
-	0,  // 0: realmlog.v1.StreamAppend.expectation:type_name -> realmlog.v1.Expectation
-	2,  // 1: realmlog.v1.StreamAppend.events:type_name -> realmlog.v1.NewEvent
-	3,  // 2: realmlog.v1.AppendRequest.appends:type_name -> realmlog.v1.StreamAppend
-	5,  // 3: realmlog.v1.AppendResponse.results:type_name -> realmlog.v1.AppendResult
-	4,  // 4: realmlog.v1.AppendBatch.requests:type_name -> realmlog.v1.AppendRequest
-	5,  // 5: realmlog.v1.AppendOutcome.results:type_name -> realmlog.v1.AppendResult
-	1,  // 6: realmlog.v1.AppendOutcome.error:type_name -> realmlog.v1.Error
-	8,  // 7: realmlog.v1.AppendOutcomeBatch.outcomes:type_name -> realmlog.v1.AppendOutcome
-	10, // 8: realmlog.v1.StreamPage.events:type_name -> realmlog.v1.Event
-	21, // 9: realmlog.v1.StreamPage.mirror:type_name -> realmlog.v1.MirrorStatus
-	10, // 10: realmlog.v1.EventPage.events:type_name -> realmlog.v1.Event
-	21, // 11: realmlog.v1.EventPage.mirror:type_name -> realmlog.v1.MirrorStatus
-	16, // 12: realmlog.v1.StreamList.streams:type_name -> realmlog.v1.StreamInfo
-	20, // 13: realmlog.v1.Status.members:type_name -> realmlog.v1.Member
-	21, // 14: realmlog.v1.Status.mirrors:type_name -> realmlog.v1.MirrorStatus
-	22, // 15: realmlog.v1.Status.links:type_name -> realmlog.v1.LinkStatus
-	26, // 16: realmlog.v1.MirrorStatus.last_contact:type_name -> google.protobuf.Timestamp
-	26, // 17: realmlog.v1.LinkStatus.last_contact:type_name -> google.protobuf.Timestamp
-	4,  // 18: realmlog.v1.Store.Append:input_type -> realmlog.v1.AppendRequest
-	7,  // 19: realmlog.v1.Store.AppendStream:input_type -> realmlog.v1.AppendBatch
-	11, // 20: realmlog.v1.Store.ReadStream:input_type -> realmlog.v1.ReadStreamRequest
-	13, // 21: realmlog.v1.Store.ReadEvents:input_type -> realmlog.v1.ReadEventsRequest
-	11, // 22: realmlog.v1.Store.SubscribeStream:input_type -> realmlog.v1.ReadStreamRequest
-	13, // 23: realmlog.v1.Store.SubscribeEvents:input_type -> realmlog.v1.ReadEventsRequest
-	15, // 24: realmlog.v1.Store.ListStreams:input_type -> realmlog.v1.ListStreamsRequest
-	18, // 25: realmlog.v1.Store.GetStatus:input_type -> realmlog.v1.StatusRequest
-	23, // 26: realmlog.v1.Admin.Init:input_type -> realmlog.v1.InitRequest
-	20, // 27: realmlog.v1.Admin.AddMember:input_type -> realmlog.v1.Member
-	24, // 28: realmlog.v1.Admin.RemoveMember:input_type -> realmlog.v1.RemoveMemberRequest
-	6,  // 29: realmlog.v1.Store.Append:output_type -> realmlog.v1.AppendResponse
-	9,  // 30: realmlog.v1.Store.AppendStream:output_type -> realmlog.v1.AppendOutcomeBatch
-	12, // 31: realmlog.v1.Store.ReadStream:output_type -> realmlog.v1.StreamPage
-	14, // 32: realmlog.v1.Store.ReadEvents:output_type -> realmlog.v1.EventPage
-	12, // 33: realmlog.v1.Store.SubscribeStream:output_type -> realmlog.v1.StreamPage
-	14, // 34: realmlog.v1.Store.SubscribeEvents:output_type -> realmlog.v1.EventPage
-	17, // 35: realmlog.v1.Store.ListStreams:output_type -> realmlog.v1.StreamList
-	19, // 36: realmlog.v1.Store.GetStatus:output_type -> realmlog.v1.Status
-	25, // 37: realmlog.v1.Admin.Init:output_type -> realmlog.v1.AdminResponse
-	25, // 38: realmlog.v1.Admin.AddMember:output_type -> realmlog.v1.AdminResponse
-	25, // 39: realmlog.v1.Admin.RemoveMember:output_type -> realmlog.v1.AdminResponse
-	29, // [29:40] is the sub-list for method output_type
-	18, // [18:29] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 0: realmlog.v1.Error.lost:type_name -> realmlog.v1.LostRange
+	0,  // 1: realmlog.v1.StreamAppend.expectation:type_name -> realmlog.v1.Expectation
+	3,  // 2: realmlog.v1.StreamAppend.events:type_name -> realmlog.v1.NewEvent
+	4,  // 3: realmlog.v1.AppendRequest.appends:type_name -> realmlog.v1.StreamAppend
+	6,  // 4: realmlog.v1.AppendResponse.results:type_name -> realmlog.v1.AppendResult
+	5,  // 5: realmlog.v1.AppendBatch.requests:type_name -> realmlog.v1.AppendRequest
+	6,  // 6: realmlog.v1.AppendOutcome.results:type_name -> realmlog.v1.AppendResult
+	1,  // 7: realmlog.v1.AppendOutcome.error:type_name -> realmlog.v1.Error
+	9,  // 8: realmlog.v1.AppendOutcomeBatch.outcomes:type_name -> realmlog.v1.AppendOutcome
+	11, // 9: realmlog.v1.StreamPage.events:type_name -> realmlog.v1.Event
+	27, // 10: realmlog.v1.StreamPage.mirror:type_name -> realmlog.v1.MirrorStatus
+	11, // 11: realmlog.v1.EventPage.events:type_name -> realmlog.v1.Event
+	27, // 12: realmlog.v1.EventPage.mirror:type_name -> realmlog.v1.MirrorStatus
+	17, // 13: realmlog.v1.StreamList.streams:type_name -> realmlog.v1.StreamInfo
+	26, // 14: realmlog.v1.Status.members:type_name -> realmlog.v1.Member
+	27, // 15: realmlog.v1.Status.mirrors:type_name -> realmlog.v1.MirrorStatus
+	28, // 16: realmlog.v1.Status.links:type_name -> realmlog.v1.LinkStatus
+	25, // 17: realmlog.v1.Status.clock:type_name -> realmlog.v1.ClockStatus
+	23, // 18: realmlog.v1.Status.placement:type_name -> realmlog.v1.PlacementStatus
+	21, // 19: realmlog.v1.Status.storage:type_name -> realmlog.v1.StorageStatus
+	22, // 20: realmlog.v1.StorageStatus.logs:type_name -> realmlog.v1.StoredLog
+	24, // 21: realmlog.v1.PlacementStatus.nodes:type_name -> realmlog.v1.NodePlacement
+	32, // 22: realmlog.v1.ClockStatus.time:type_name -> google.protobuf.Timestamp
+	33, // 23: realmlog.v1.ClockStatus.age:type_name -> google.protobuf.Duration
+	33, // 24: realmlog.v1.ClockStatus.system_offset:type_name -> google.protobuf.Duration
+	33, // 25: realmlog.v1.ClockStatus.commit_time_offset:type_name -> google.protobuf.Duration
+	32, // 26: realmlog.v1.MirrorStatus.last_contact:type_name -> google.protobuf.Timestamp
+	34, // 27: realmlog.v1.MirrorStatus.health:type_name -> realmlog.v1.RealmHealth
+	32, // 28: realmlog.v1.LinkStatus.last_contact:type_name -> google.protobuf.Timestamp
+	5,  // 29: realmlog.v1.Store.Append:input_type -> realmlog.v1.AppendRequest
+	8,  // 30: realmlog.v1.Store.AppendStream:input_type -> realmlog.v1.AppendBatch
+	12, // 31: realmlog.v1.Store.ReadStream:input_type -> realmlog.v1.ReadStreamRequest
+	14, // 32: realmlog.v1.Store.ReadEvents:input_type -> realmlog.v1.ReadEventsRequest
+	12, // 33: realmlog.v1.Store.SubscribeStream:input_type -> realmlog.v1.ReadStreamRequest
+	14, // 34: realmlog.v1.Store.SubscribeEvents:input_type -> realmlog.v1.ReadEventsRequest
+	16, // 35: realmlog.v1.Store.ListStreams:input_type -> realmlog.v1.ListStreamsRequest
+	19, // 36: realmlog.v1.Store.GetStatus:input_type -> realmlog.v1.StatusRequest
+	29, // 37: realmlog.v1.Admin.Init:input_type -> realmlog.v1.InitRequest
+	26, // 38: realmlog.v1.Admin.AddMember:input_type -> realmlog.v1.Member
+	30, // 39: realmlog.v1.Admin.RemoveMember:input_type -> realmlog.v1.RemoveMemberRequest
+	7,  // 40: realmlog.v1.Store.Append:output_type -> realmlog.v1.AppendResponse
+	10, // 41: realmlog.v1.Store.AppendStream:output_type -> realmlog.v1.AppendOutcomeBatch
+	13, // 42: realmlog.v1.Store.ReadStream:output_type -> realmlog.v1.StreamPage
+	15, // 43: realmlog.v1.Store.ReadEvents:output_type -> realmlog.v1.EventPage
+	13, // 44: realmlog.v1.Store.SubscribeStream:output_type -> realmlog.v1.StreamPage
+	15, // 45: realmlog.v1.Store.SubscribeEvents:output_type -> realmlog.v1.EventPage
+	18, // 46: realmlog.v1.Store.ListStreams:output_type -> realmlog.v1.StreamList
+	20, // 47: realmlog.v1.Store.GetStatus:output_type -> realmlog.v1.Status
+	31, // 48: realmlog.v1.Admin.Init:output_type -> realmlog.v1.AdminResponse
+	31, // 49: realmlog.v1.Admin.AddMember:output_type -> realmlog.v1.AdminResponse
+	31, // 50: realmlog.v1.Admin.RemoveMember:output_type -> realmlog.v1.AdminResponse
+	40, // [40:51] is the sub-list for method output_type
+	29, // [29:40] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_realmlogv1_store_proto_init() }
@@ -2270,17 +3020,19 @@ func file_realmlogv1_store_proto_init() {
 	if File_realmlogv1_store_proto != nil {
 		return
 	}
+	file_realmlogv1_health_proto_init()
 	file_realmlogv1_store_proto_msgTypes[0].OneofWrappers = []any{}
-	file_realmlogv1_store_proto_msgTypes[10].OneofWrappers = []any{}
-	file_realmlogv1_store_proto_msgTypes[12].OneofWrappers = []any{}
-	file_realmlogv1_store_proto_msgTypes[21].OneofWrappers = []any{}
+	file_realmlogv1_store_proto_msgTypes[11].OneofWrappers = []any{}
+	file_realmlogv1_store_proto_msgTypes[13].OneofWrappers = []any{}
+	file_realmlogv1_store_proto_msgTypes[20].OneofWrappers = []any{}
+	file_realmlogv1_store_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_realmlogv1_store_proto_rawDesc), len(file_realmlogv1_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

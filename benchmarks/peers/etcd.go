@@ -29,6 +29,7 @@ const etcdVersionBytes = 4
 // so it needs one put and no key for the stream's head.
 type etcdCluster struct {
 	withoutStreamReads
+	isSpread    bool
 	connections [nodeCount][]*grpc.ClientConn
 	routeIndex  int
 	// eventCounts assigns versions to unconditional appends, by stream index.
@@ -44,7 +45,7 @@ func startEtcd(ctx context.Context, servers *serverGroup, isDurable bool) (*etcd
 	for index, address := range addresses[nodeCount:] {
 		members = append(members, formatServerName(index)+"=http://"+address)
 	}
-	cluster := &etcdCluster{eventCounts: make([]atomic.Int64, servers.workload.StreamCount)}
+	cluster := &etcdCluster{isSpread: servers.isSpread, eventCounts: make([]atomic.Int64, servers.workload.StreamCount)}
 	for index := range nodeCount {
 		name, clientURL, peerURL := formatServerName(index), "http://"+addresses[index], "http://"+addresses[nodeCount+index]
 		err := servers.startServer(name, servers.etcdExecutable,
@@ -109,6 +110,9 @@ func (c *etcdCluster) measureStoreBytes(ctx context.Context) (int64, error) {
 
 func (c *etcdCluster) selectClient(streamIndex int) etcdserverpb.KVClient {
 	connections := c.connections[c.routeIndex]
+	if c.isSpread {
+		connections, streamIndex = c.connections[streamIndex%nodeCount], streamIndex/nodeCount
+	}
 	return etcdserverpb.NewKVClient(connections[streamIndex%len(connections)])
 }
 

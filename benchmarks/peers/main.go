@@ -1,5 +1,5 @@
 // Command peers compares realmlog with NATS JetStream and etcd on this machine.
-// `make bench-peers` builds and runs it; docs/benchmarks.md describes the method.
+// `make bench-peers` builds and runs it; benchmarks/README.md describes the method.
 package main
 
 import (

@@ -13,7 +13,7 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/workload"
+	"github.com/kolvana/realmlog/internal/event/workload"
 )
 
 // natsLog holds the events of one realm. Each event stream is one subject of one

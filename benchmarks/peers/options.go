@@ -43,6 +43,8 @@ func parseOptions(arguments []string) (o options, err error) {
 	flags.StringSliceVar(&o.rows, "rows", allRows, "rows to measure")
 	flags.StringSliceVar(&o.systems, "systems", allSystems, "systems to measure")
 	flags.IntVar(&o.repeatCount, "repeats", 1, "rounds over all rows and systems")
+	// The adapters of the peers store neither an event type nor metadata.
+	o.workload.Payload = load.PayloadUniform
 	flags.Uint64Var(&o.workload.Seed, "seed", 1, "seed of the events of the first round")
 	flags.IntVar(&o.workload.StreamCount, "streams", 50_000, "event streams per realm")
 	flags.Float64Var(&o.workload.Skew, "skew", 1.1, "Zipf exponent of the traffic over streams")
@@ -80,7 +82,7 @@ type configuration struct {
 	system, settings                      string
 	coreCount, gcPercent, connectionCount int
 	shardCount                            int
-	isCompressed, isSourced               bool
+	isCompressed, isSourced, isSpread     bool
 	electionTimeout                       time.Duration
 }
 
@@ -92,6 +94,7 @@ func (c *configuration) defineSettings() *pflag.FlagSet {
 	settings.IntVar(&c.shardCount, "streams", 1, "nats: JetStream streams that share the event streams")
 	settings.BoolVar(&c.isCompressed, "s2", false, "nats: compress stored blocks")
 	settings.BoolVar(&c.isSourced, "sourced", false, "nats: catch up into one sourced stream instead of one mirror per site")
+	settings.BoolVar(&c.isSpread, "spread", false, "etcd: send requests to all servers instead of the leader")
 	settings.DurationVar(&c.electionTimeout, "election", time.Second, "etcd: election timeout, which is ten heartbeat intervals")
 	return settings
 }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/bench/load"
+	"github.com/kolvana/realmlog/internal/event/workload"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/workload"
 )
 
 const (

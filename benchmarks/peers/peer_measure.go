@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/bench"
 	"github.com/kolvana/realmlog/internal/bench/load"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/notify"
 )
 
 // sleep returns early if ctx ends, which fails the trial.

@@ -15,6 +15,9 @@ const (
 	// siteRate and hqRate are live appends per second. Failover runs under siteRate.
 	siteRate = 750
 	hqRate   = 200
+	// manyConnections each have one append in flight, on nodes with siteCoreCount cores.
+	manyConnections = 1000
+	siteCoreCount   = 4
 	// fillBatchEvents is the events per request while a backlog is built.
 	fillBatchEvents = 100
 )
@@ -44,6 +47,10 @@ var experiments = []experiment{
 	{
 		rows: []string{rowThroughput, rowCPU}, measureRealmlog: measureRealmlogAppends, measurePeer: measurePeerAppends,
 		configurations: []string{"realmlog", "nats:cores=6:streams=10", "nats:cores=1", "etcd:cores=6"},
+	},
+	{
+		rows: []string{rowConnections}, measureRealmlog: measureRealmlogAppends, measurePeer: measurePeerAppends,
+		configurations: []string{"realmlog", "nats:cores=4:streams=5:connections=200", "etcd:cores=4:connections=200:spread"},
 	},
 	{
 		rows: []string{rowLatency750}, rate: 750, measureRealmlog: measureRealmlogAppends, measurePeer: measurePeerAppends,
@@ -100,8 +107,11 @@ func planTrials(o options) (trials []trial, err error) {
 			return nil, err
 		}
 		concurrencies := []int{0}
-		if e.rows[0] == rowThroughput {
+		switch e.rows[0] {
+		case rowThroughput:
 			concurrencies = o.concurrencies
+		case rowConnections:
+			concurrencies = []int{manyConnections}
 		}
 		for _, concurrency := range concurrencies {
 			for _, selected := range configurations {

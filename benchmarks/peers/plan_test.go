@@ -25,7 +25,7 @@ func TestDefaultPlanComparesEveryRow(t *testing.T) {
 			results.addSample(planned.system, planned.formatSettings(), sample{row: 1})
 		}
 	}
-	require.Len(t, results.computeAdvantages(allRows), 9)
+	require.Len(t, results.computeAdvantages(allRows), 10)
 }
 
 func TestSelectedSystemsRunAtTheSameConcurrencies(t *testing.T) {

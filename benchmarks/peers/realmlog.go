@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/bench"
@@ -22,12 +23,17 @@ func (t trial) newRealmlogTarget() bench.Target {
 }
 
 func measureRealmlogAppends(ctx context.Context, t trial) (sample, error) {
+	target := t.newRealmlogTarget()
+	if t.experiment.rows[0] == rowConnections {
+		// Only realmlog pays for TLS.
+		target.ClientCount, target.NodeCores, target.TLS = manyConnections, siteCoreCount, true
+	}
 	result, err := bench.MeasureAppend(ctx, bench.AppendOptions{
-		Target: t.newRealmlogTarget(), Warmup: api.Duration(t.warmup), Duration: api.Duration(t.duration),
+		Target: target, Warmup: api.Duration(t.warmup), Duration: api.Duration(t.duration),
 		Rate: t.experiment.rate, Concurrency: max(t.concurrency, 1), Subscription: bench.SubscriptionRealm,
 	})
 	values := t.newAppendSample(result)
-	if t.concurrency > 0 && result.Latency.P99 > maxThroughputP99Milliseconds {
+	if t.experiment.rows[0] == rowThroughput && result.Latency.P99 > maxThroughputP99Milliseconds {
 		values[rowThroughput], values["throughput_above_p99_limit"] = 0, result.AppendsPerSecond
 	}
 	return values, err
@@ -36,7 +42,10 @@ func measureRealmlogAppends(ctx context.Context, t trial) (sample, error) {
 func (t trial) newAppendSample(result bench.AppendResult) sample {
 	values := sample{t.experiment.rows[0]: result.Latency.P99, "p50_ms": result.Latency.P50}
 	if t.concurrency > 0 {
-		values = sample{rowThroughput: result.AppendsPerSecond, rowCPU: result.ServerCPUSecondsPerMillion, "p99_ms": result.Latency.P99}
+		values = sample{t.experiment.rows[0]: result.AppendsPerSecond, "p99_ms": result.Latency.P99}
+	}
+	if slices.Contains(t.experiment.rows, rowCPU) {
+		values[rowCPU] = result.ServerCPUSecondsPerMillion
 	}
 	if result.Latency.FailedCount > 0 {
 		values["failed_count"] = float64(result.Latency.FailedCount)

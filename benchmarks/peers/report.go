@@ -15,6 +15,7 @@ import (
 const (
 	rowCatchup       = "catchup"
 	rowThroughput    = "append_throughput"
+	rowConnections   = "append_1000_connections"
 	rowLatency750    = "append_p99_750"
 	rowLatency10000  = "append_p99_10000"
 	rowCPU           = "append_cpu"
@@ -27,13 +28,13 @@ const (
 // keyCatchupIndexed is the catch-up rate until every node has also indexed the events.
 const keyCatchupIndexed = "catchup_indexed"
 
-var allRows = []string{rowCatchup, rowThroughput, rowLatency750, rowLatency10000, rowCPU, rowReplay, rowFailoverKill, rowFailoverPause, rowDisk}
+var allRows = []string{rowCatchup, rowThroughput, rowConnections, rowLatency750, rowLatency10000, rowCPU, rowReplay, rowFailoverKill, rowFailoverPause, rowDisk}
 
 // unitRate is the only unit in which a higher value is better.
 const unitRate = "1/s"
 
 var rowUnits = map[string]string{
-	rowCatchup: unitRate, rowThroughput: unitRate, rowReplay: unitRate,
+	rowCatchup: unitRate, rowThroughput: unitRate, rowConnections: unitRate, rowReplay: unitRate,
 	rowLatency750: "ms", rowLatency10000: "ms", rowCPU: "s/M",
 	rowFailoverKill: "s", rowFailoverPause: "s", rowDisk: "B",
 }

@@ -14,7 +14,13 @@ tls:
   key: node.key
 users_file: users.yaml
 remote_appends:
-  # Each site can append under its own name only. Like all streams of hq, these are mirrored at every site.
+  # Each site can append under its own name only.
+  - {realms: ["site-*"], prefixes: ["hq/inbox/{realm}/"]}
+exports:
+  # A site receives what its builds need, and of the other streams only these.
   - {realms: ["site-*"], prefixes: ["hq/inbox/{realm}/"]}
 listen:
   link: 10.0.0.11:7403
+# Without these keys, nothing is deleted. See docs/archive.md.
+# archive: {url: "s3://realmlog-archive/production"}
+# retention: {max_bytes: 6000000000000}

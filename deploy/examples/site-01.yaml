@@ -21,3 +21,5 @@ remote_appends:
 builds:
   # The admins of these realms can run commands on this site's workers.
   trusted_realms: [hq]
+# Deletes the oldest events once headquarters has archived them. See docs/retention.md.
+# retention: {max_bytes: 150000000000}

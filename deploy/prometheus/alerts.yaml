@@ -9,6 +9,40 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: RealmlogRealmDown
+        expr: max by (realm) (up{job="realmlog"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of realm {{ $labels.realm }} answers scrapes."
+      - alert: RealmlogNodeRestarting
+        expr: changes(process_start_time_seconds{job="realmlog"}[30m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. Its log has the reason."
+      - alert: RealmlogSiteUnavailable
+        expr: max by (remote_realm) (realmlog_remote_health{state="unavailable"}) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.remote_realm }} accepts no appends. `realmlog status` has the reason."
+      - alert: RealmlogSiteDegraded
+        expr: max by (remote_realm, kind) (max_over_time(realmlog_remote_problem{kind!="no_majority"}[2m])) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.remote_realm }} reports {{ $labels.kind }}. `realmlog status` has the details."
+      - alert: RealmlogSiteNodeRestarting
+        expr: max by (remote_realm, member) (changes(realmlog_remote_start_timestamp_seconds[30m])) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} keeps restarting. Its log has the reason."
+      - alert: RealmlogSiteDiskFillingUp
+        expr: min by (remote_realm, member) (predict_linear(realmlog_remote_disk_free_bytes[2d], 30 * 86400)) < 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.member }} will be full within 30 days."
       - alert: RealmlogNodeNotReady
         expr: realmlog_node_ready == 0
         for: 10m
@@ -47,11 +81,23 @@ groups:
         annotations:
           summary: "A disk sync on {{ $labels.instance }} takes over 100 ms."
       - alert: RealmlogDiskFillingUp
-        expr: predict_linear(realmlog_disk_free_bytes[6h], 7 * 86400) < 0
+        expr: predict_linear(realmlog_disk_free_bytes[6h], 7 * 86400) < 0 or predict_linear(realmlog_disk_free_bytes[2d], 30 * 86400) < 0
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }} will be full within a week."
+          summary: "The disk of {{ $labels.instance }} will be full within 30 days."
+      - alert: RealmlogArchiveFailing
+        expr: max by (realm) (realmlog_archive_failing) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Realm {{ $labels.realm }} cannot write to its archive. `realmlog status` has the error."
+      - alert: RealmlogRetentionBlocked
+        expr: realmlog_retention_blocked == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps events beyond its budget. `realmlog status` has the reason."
       - alert: RealmlogDiskFull
         expr: realmlog_disk_full == 1
         labels: {severity: critical}
@@ -63,6 +109,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has damaged data that its peers have not replaced."
+      - alert: RealmlogSegmentsUnderReplicated
+        expr: realmlog_under_replicated_segments > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sees {{ $value }} segments with fewer than three copies."
+      - alert: RealmlogAppendsDiscarded
+        expr: realmlog_discarded_appends > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The log lacks appends that {{ $labels.instance }} may have acknowledged. Run `realmlog discarded list` there."
       - alert: RealmlogDataRepaired
         expr: increase(realmlog_repaired_ranges_total[1h]) > 0
         labels: {severity: warning}
@@ -87,19 +144,57 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The history of {{ $labels.remote_realm }} conflicts with its mirror in {{ $labels.realm }}."
+      - alert: RealmlogExportsExceeded
+        expr: max by (realm, remote_realm) (realmlog_link_exceeds_exports) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Realm {{ $labels.remote_realm }} gets the whole log of {{ $labels.realm }} until both are upgraded."
+      - alert: RealmlogHistoryRejected
+        expr: max by (realm, remote_realm) (realmlog_link_history_rejected) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.remote_realm }} takes no events of {{ $labels.realm }}, because it mirrors another history."
       - alert: RealmlogCertificateExpiring
         expr: realmlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+      - alert: RealmlogClockWrong
+        expr: max by (realm) (abs(realmlog_clock_system_offset_seconds)) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The system clocks of realm {{ $labels.realm }} differ from its realm clock. Check their time source."
+      - alert: RealmlogWorkerQuarantined
+        expr: max by (realm) (realmlog_build_workers{state="quarantined"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Jobs fail on a worker of realm {{ $labels.realm }} and succeed on others. `realmlog worker list` shows the reason."
       - alert: RealmlogWorkerLost
         expr: max by (realm) (realmlog_build_workers{state="lost"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "Realm {{ $labels.realm }} has lost a worker."
+      - alert: RealmlogBuildFailed
+        expr: max by (realm) (realmlog_build_failed_wants) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A build of realm {{ $labels.realm }} has failed. See `realmlog want list --state failed`."
       - alert: RealmlogWantStalled
         expr: max by (realm) (realmlog_build_oldest_want_age_seconds) > 86400
         labels: {severity: warning}
         annotations:
           summary: "A want in realm {{ $labels.realm }} is over a day old. The console shows its blockers."
+      - alert: RealmlogGroupLagging
+        expr: max by (realm, group) (max_over_time(realmlog_group_lag_seconds[2m])) > 300
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Consumer group {{ $labels.group }} of realm {{ $labels.realm }} is behind. `realmlog group show` names the member."
+      - alert: RealmlogGroupNeedsReset
+        expr: max by (realm, group) (realmlog_group_needs_reset) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "A restore has stopped consumer group {{ $labels.group }} of realm {{ $labels.realm }}. `realmlog group show` has the lost range."

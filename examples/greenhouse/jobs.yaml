@@ -4,6 +4,8 @@ jobs:
   - name: rollup
     partition: "rollup/{hour}"
     command: [realmlog, greenhouse, rollup]
+    sources: [{stream_prefix: "sensor/{hour}/"}]
+    rebuild_delay: 5s
     realms: ["site-*"]
     timeout: 5m
     schedule: {cron: "1 * * * *", partition: "rollup/%Y-%m-%dT%H", offset: -1h, catch_up: 24}

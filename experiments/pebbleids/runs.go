@@ -5,9 +5,9 @@ import (
 	"errors"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/storage/index"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/log/index"
 )
 
 // emptySource stands in for the event log, which neither index reads here.

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/internal/auth/certs"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
 // loadRevocations adds the configured list to those in effect.

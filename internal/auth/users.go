@@ -14,8 +14,8 @@ import (
 	"golang.org/x/crypto/bcrypt"
 
 	"github.com/kolvana/realmlog/internal/auth/certs"
-	"github.com/kolvana/realmlog/internal/vfs"
-	"github.com/kolvana/realmlog/internal/yamlfile"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/base/yamlfile"
 )
 
 // User is an entry of a users file. A client certificate with the user's name

@@ -80,7 +80,9 @@ func MeasureAppend(ctx context.Context, options AppendOptions) (AppendResult, er
 			return result, err
 		}
 		// Subscribers have their own connections, so that acknowledgements do not queue behind their events.
-		subscriberDrivers, err := target.openDrivers(options.Target, 0)
+		subscriberTarget := options.Target
+		subscriberTarget.ClientCount = min(options.ClientCount, options.SubscriberCount)
+		subscriberDrivers, err := target.openDrivers(subscriberTarget, 0)
 		if err != nil {
 			return result, err
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ type BuildsOptions struct {
 	FreeSlots         int          `json:"free_slots"`
 	HeartbeatInterval api.Duration `json:"heartbeat_interval"`
 	LeaseTimeout      api.Duration `json:"lease_timeout"`
+	// WorkDirectory is where the workers get a directory; empty selects the fleet's. Files that they create on the nodes' filesystem delay its fsyncs.
+	WorkDirectory string `json:"work_dir,omitempty"`
 	// NoopRunCount runs finish before the steady state.
 	NoopRunCount int `json:"noop_runs"`
 	// Duration is that of the steady state, to which WantRate and Flap apply.
@@ -37,6 +40,13 @@ type BuildsOptions struct {
 	Flap     bool         `json:"flap"`
 	// TakeoverCount is how often the leader is killed after the steady state.
 	TakeoverCount int `json:"takeovers"`
+	// AppendRate is that of application events during the steady state.
+	AppendRate float64 `json:"append_rate,omitempty"`
+	// Scenario is empty or one of ListBuildScenarios. Size is its count of partitions, wants or
+	// subscribers, where 0 selects its default. InputCount is the count of shared inputs.
+	Scenario   string `json:"scenario,omitempty"`
+	Size       int    `json:"size,omitempty"`
+	InputCount int    `json:"inputs"`
 }
 
 func (o BuildsOptions) validate() error {
@@ -47,7 +57,7 @@ func (o BuildsOptions) validate() error {
 		return errors.New("--takeovers kills the leader, so --nodes must be at least 3")
 	case len(o.Endpoints) > 0 && (o.Flap || o.TakeoverCount > 0):
 		return errors.New("--flap and --takeovers apply only to nodes that the benchmark starts; remove them or --endpoint")
-	case o.RunCount == 0 && o.NoopRunCount == 0 && o.WantRate == 0:
+	case o.RunCount == 0 && o.NoopRunCount == 0 && o.WantRate == 0 && o.Scenario == "":
 		return errors.New("one of --runs, --noop-runs and --want-rate must be positive")
 	}
 	return errors.Join(
@@ -55,6 +65,7 @@ func (o BuildsOptions) validate() error {
 		checkRange("runs", o.RunCount, 0, 10_000), checkRange("free-slots", o.FreeSlots, 1, 10_000),
 		checkRange("noop-runs", o.NoopRunCount, 0, api.MaxBackfillPartitions), checkRange("duration", o.Duration, minDuration, maxDuration),
 		checkRange("want-rate", o.WantRate, 0, 10_000), checkRange("takeovers", o.TakeoverCount, 0, 1000),
+		checkRate("append-rate", o.AppendRate), o.validateScenario(),
 	)
 }
 
@@ -66,11 +77,14 @@ type buildSite struct {
 	// reader is the realm that replays the site's log: headquarters if there is one.
 	reader *realm
 	// builtCount is the count of partitions that the site has reported as built.
-	builtCount     int
-	probes         []startProbe
-	takeovers      []Takeover
-	uplinkCutCount int
-	tally          RunTally
+	builtCount int
+	// consumedCount is the sum of their inputs, and discoveryCount the count of runs that are expected to report missing inputs.
+	consumedCount, discoveryCount int
+	scenario                      ScenarioResult
+	probes                        []startProbe
+	takeovers                     []Takeover
+	uplinkCutCount                int
+	tally                         RunTally
 }
 
 // buildsBenchmark runs each phase at all sites before it starts the next.
@@ -85,6 +99,7 @@ type buildsBenchmark struct {
 
 // MeasureBuilds measures the orchestrator with real workers and job processes.
 func MeasureBuilds(ctx context.Context, options BuildsOptions) (BuildsResult, error) {
+	options.Size = cmp.Or(options.Size, buildScenarios[options.Scenario].size)
 	return execute(ctx, options.Host, options.validate, func(r *run) (BuildsResult, error) {
 		b := &buildsBenchmark{run: r, result: BuildsResult{Summary: Summary{Benchmark: "builds"}, Options: options}}
 		for _, phase := range []func(BuildsOptions) error{b.openRealms, b.measureWithoutNodeFaults, b.measureTakeovers, b.verifyRuns} {
@@ -130,8 +145,16 @@ func (b *buildsBenchmark) openRealms(options BuildsOptions) error {
 	return nil
 }
 
-func (b *buildsBenchmark) startRealms(options BuildsOptions) error {
+func (b *buildsBenchmark) startRealms(options BuildsOptions) (err error) {
+	var workerDirectory string
+	if options.WorkDirectory != "" {
+		if workerDirectory, err = os.MkdirTemp(options.WorkDirectory, "realmlog-workers-"); err != nil {
+			return fmt.Errorf("--work-dir: %w", err)
+		}
+		b.addCleanup(func() { _ = os.RemoveAll(workerDirectory) })
+	}
 	local, err := b.startFleet(fleet.Options{
+		WorkerDirectory:   workerDirectory,
 		Shape:             fleet.Shape{Sites: options.Sites, HQNodes: options.HQNodes, Workers: options.WorkerCount},
 		OmitsHQWorkers:    true,
 		WorkerSlots:       (options.RunCount+options.WorkerCount-1)/options.WorkerCount + options.FreeSlots,
@@ -179,13 +202,18 @@ func (b *buildsBenchmark) measureWithoutNodeFaults(options BuildsOptions) error 
 		}
 		b.result.NoopRunsPerSecond = divide(len(b.sites)*options.NoopRunCount, time.Since(start).Seconds())
 	}
+	if prepare := buildScenarios[options.Scenario].prepare; prepare != nil {
+		if err := b.forEachSite(prepare); err != nil {
+			return err
+		}
+	}
 	err = b.measureSteadyState(options)
 	b.result.Elections = b.sumTerms() - initialTermSum
 	return err
 }
 
 func (b *buildsBenchmark) measureSteadyState(options BuildsOptions) error {
-	b.ReportProgress("measuring the steady state for %v", options.Duration)
+	b.ReportProgress("measuring %s", cmp.Or(options.Scenario, fmt.Sprint("the steady state for ", options.Duration)))
 	var stopMeters []func() *Usage
 	for _, site := range b.sites {
 		stopMeters = append(stopMeters, site.startUsageMeter())
@@ -193,6 +221,9 @@ func (b *buildsBenchmark) measureSteadyState(options BuildsOptions) error {
 	b.steadyStart = time.Now()
 	b.steadyEnd = b.steadyStart.Add(time.Duration(options.Duration))
 	err := b.forEachSite(func(site *buildSite) error { return site.runSteadyState(b.steadyStart, b.steadyEnd) })
+	if options.Scenario != "" {
+		b.steadyEnd = time.Now()
+	}
 	for _, stopMeter := range stopMeters {
 		if usage := stopMeter(); usage != nil {
 			b.result.Server.add(*usage)
@@ -222,5 +253,6 @@ func (b *buildsBenchmark) verifyRuns(BuildsOptions) error {
 	for _, site := range b.sites {
 		b.result.addSite(site)
 	}
+	b.result.HeartbeatsPerSecond = divide(b.result.Heartbeats, b.steadyEnd.Sub(b.steadyStart).Seconds())
 	return err
 }

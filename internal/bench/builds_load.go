@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/bench/load"
-	"github.com/kolvana/realmlog/internal/notify"
 )
 
 // maxConcurrentProbes bounds the wants in flight. The time that a want waits for this bound is part of its latency.
@@ -33,21 +34,25 @@ func (s *buildSite) formatBackfillID() string { return s.newWantRequest(noopJob,
 
 // executeNoopRuns builds NoopRunCount partitions through one backfill.
 func (s *buildSite) executeNoopRuns() error {
-	runCount, id := s.options.NoopRunCount, s.formatBackfillID()
-	partitions := s.newWantRequest(noopJob, fmt.Sprintf("{1..%d}", runCount)).Partition
+	s.builtCount += s.options.NoopRunCount
+	return s.runBackfill(s.formatBackfillID(), noopJob, s.options.NoopRunCount)
+}
+
+// runBackfill waits until the first runCount partitions of job are built.
+func (s *buildSite) runBackfill(id string, job api.Job, runCount int) error {
+	partitions := s.newWantRequest(job, fmt.Sprintf("{1..%d}", runCount)).Partition
 	if _, err := s.client.CreateBackfill(s.ctx, api.CreateBackfillRequest{ID: id, Partition: partitions}); err != nil {
 		return err
 	}
 	defer s.startPeriodicTask(progressInterval, func(ctx context.Context) {
 		if backfill, err := s.client.GetBackfill(ctx, api.GetRequest{ID: id}); err == nil {
-			s.ReportProgress("%s: finished %d of %d no-op runs", s.name, backfill.SatisfiedCount, runCount)
+			s.ReportProgress("%s: backfill %s has built %d of %d partitions", s.name, id, backfill.SatisfiedCount, runCount)
 		}
 	})()
 	backfill, err := s.client.GetBackfill(s.ctx, api.GetRequest{ID: id, Wait: true})
 	if err == nil && backfill.SatisfiedCount != runCount {
 		return fmt.Errorf("backfill %s/%s ended as %s with %d of %d partitions built", s.name, id, backfill.State, backfill.SatisfiedCount, runCount)
 	}
-	s.builtCount += runCount
 	return err
 }
 
@@ -57,7 +62,7 @@ type startProbe struct {
 	scheduledAt time.Time
 }
 
-// runSteadyState sends probes with exponentially distributed intervals, and flaps the uplink, from start to end.
+// runSteadyState sends probes and appends, and flaps the uplink, from start to end or for as long as the scenario takes.
 func (s *buildSite) runSteadyState(start, end time.Time) error {
 	if s.options.Flap {
 		firstCutDelay := time.Duration(s.random.Int64N(int64(min(flapDownTime+flapUpTime, end.Sub(start)/2))))
@@ -66,21 +71,39 @@ func (s *buildSite) runSteadyState(start, end time.Time) error {
 			return flapLink(ctx, s.local.Uplink(), func() { s.uplinkCutCount++ })
 		})()
 	}
-	group, ctx := errgroup.WithContext(s.ctx)
+	stopAppends := s.startAppends()
+	var err error
+	if execute := buildScenarios[s.options.Scenario].execute; execute != nil {
+		stopProbes := s.startTask(func(ctx context.Context) error {
+			return s.sendProbes(ctx, start, start.Add(time.Duration(maxDuration)))
+		})
+		err = execute(s)
+		s.scenario.Seconds = convertToSeconds(time.Since(start))
+		stopProbes()
+	} else if err = s.sendProbes(s.ctx, start, end); err == nil {
+		s.sleepUntil(end)
+	}
+	return cmp.Or(err, stopAppends())
+}
+
+// sendProbes sends probes with exponentially distributed intervals from start to end. It starts none after ctx is done.
+func (s *buildSite) sendProbes(ctx context.Context, start, end time.Time) error {
+	group, groupContext := errgroup.WithContext(s.ctx)
 	group.SetLimit(maxConcurrentProbes)
-	for seconds := 0.0; s.options.WantRate > 0 && seconds < end.Sub(start).Seconds() && ctx.Err() == nil; seconds += s.random.ExpFloat64() / s.options.WantRate {
+	for seconds := 0.0; s.options.WantRate > 0 && seconds < end.Sub(start).Seconds() && groupContext.Err() == nil; seconds += s.random.ExpFloat64() / s.options.WantRate {
 		request := s.newWantRequest(probeJob, len(s.probes))
 		probe := startProbe{wantID: request.ID, scheduledAt: start.Add(time.Duration(seconds * float64(time.Second)))}
+		if notify.Sleep(ctx, time.Until(probe.scheduledAt)) != nil {
+			break
+		}
 		s.probes = append(s.probes, probe)
-		s.sleepUntil(probe.scheduledAt)
-		group.Go(func() error { return s.createWant(ctx, request) })
+		group.Go(func() error { return s.createWant(groupContext, request) })
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	s.sleepUntil(end)
-	return nil
+	return group.Wait()
 }
+
+// isPartitionOf reports whether one of the benchmark's jobs builds the partition name.
+func isPartitionOf(job api.Job, name string) bool { return strings.Contains(name, "/"+job.Name+"/") }
 
 // waitForBuild returns the ID of the run that satisfied a want.
 func (s *buildSite) waitForBuild(wantID string) (runID string, err error) {

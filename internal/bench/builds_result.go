@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -24,10 +25,12 @@ type RunTally struct {
 	FalseLeaseExpiries int `json:"false_lease_expiries"`
 	// Heartbeats are those that committed during the steady state.
 	Heartbeats int `json:"heartbeats"`
+	// Wants is the count of all wants of the realm, including those that the scheduler created.
+	Wants int `json:"wants"`
 
-	scheduledCount int
-	eventCount     uint64
-	unexpectedEnd  error
+	scheduledCount, consumedCount, discoveryCount int
+	eventCount                                    uint64
+	unexpectedEnd                                 error
 }
 
 // BuildsResult is the result of MeasureBuilds, over all sites.
@@ -36,11 +39,12 @@ type BuildsResult struct {
 	RunTally
 	HeartbeatsPerSecond float64 `json:"heartbeats_per_second"`
 	// WantToStart is from the scheduled send time of a want until its job process reads the clock.
-	WantToStart        load.Latency `json:"want_to_start,omitzero"`
-	NoopRunsPerSecond  float64      `json:"noop_runs_per_second,omitempty"`
-	Takeovers          []Takeover   `json:"takeovers,omitempty"`
-	MaxTakeoverSeconds float64      `json:"max_takeover_seconds,omitempty"`
-	UplinkCuts         int          `json:"uplink_cuts"`
+	WantToStart        load.Latency   `json:"want_to_start,omitzero"`
+	NoopRunsPerSecond  float64        `json:"noop_runs_per_second,omitempty"`
+	Takeovers          []Takeover     `json:"takeovers,omitempty"`
+	MaxTakeoverSeconds float64        `json:"max_takeover_seconds,omitempty"`
+	Scenario           ScenarioResult `json:"scenario,omitzero"`
+	UplinkCuts         int            `json:"uplink_cuts"`
 	// Elections are those of all realms before the takeovers.
 	Elections      uint64   `json:"elections"`
 	GateViolations []string `json:"gate_violations"`
@@ -58,7 +62,8 @@ func (r *BuildsResult) addSite(site *buildSite) {
 	r.FalseLeaseExpiries += site.tally.FalseLeaseExpiries
 	r.Heartbeats += site.tally.Heartbeats
 	r.UplinkCuts += site.uplinkCutCount
-	r.HeartbeatsPerSecond = divide(r.Heartbeats, time.Duration(r.Options.Duration).Seconds())
+	r.Wants += site.tally.Wants
+	r.Scenario = site.scenario
 	for _, takeover := range site.takeovers {
 		r.Takeovers, r.MaxTakeoverSeconds = append(r.Takeovers, takeover), max(r.MaxTakeoverSeconds, takeover.Seconds)
 	}
@@ -87,6 +92,10 @@ func (t *RunTally) countEvent(run *runhistory.Run, event api.Event, isInSteadySt
 		t.Heartbeats++
 	case event.Type == model.TypeRunSucceeded:
 		t.SucceededRuns++
+		t.consumedCount += len(run.Inputs)
+	case run.Reason == model.ReasonMissingInputs:
+		t.discoveryCount++
+	case run.Reason == model.ReasonExitStatus && isPartitionOf(failingJob, run.Partition):
 	case run.Reason == model.ReasonNoWants:
 		t.SustainedRuns++
 	case run.Reason == model.ReasonLeaseExpired || run.Reason == model.ReasonNotStarted:
@@ -111,27 +120,51 @@ func (t *RunTally) checkTotals(builtCount, liveRunCount int) error {
 	return nil
 }
 
+func (s *buildSite) checkInputCounts() error {
+	if s.tally.consumedCount == s.consumedCount && s.tally.discoveryCount == s.discoveryCount {
+		return nil
+	}
+	return fmt.Errorf("runs read %d inputs and %d reported missing ones, expected %d and %d", s.tally.consumedCount, s.tally.discoveryCount, s.consumedCount, s.discoveryCount)
+}
+
 // verifyRuns drains the site and replays its log.
 func (s *buildSite) verifyRuns(steadyStart, steadyEnd time.Time) error {
 	if err := s.drainRuns(); err != nil {
 		return err
 	}
-	end, err := s.fetchEnd(s.ctx, s.name)
-	if err != nil {
+	if err := s.waitForReader(); err != nil {
 		return err
 	}
-	if err := s.reader.waitForEvent(s.name, end); err != nil {
-		return err
-	}
-	err = runhistory.Replay(s.ctx, s.reader.client, s.name, func(run *runhistory.Run, event api.Event) {
+	err := runhistory.Replay(s.ctx, s.reader.client, s.name, func(run *runhistory.Run, event api.Event) {
 		if strings.Contains(run.Partition, s.formatKeyPrefix()) {
 			s.tally.countEvent(run, event, !event.Time.Before(steadyStart) && event.Time.Before(steadyEnd))
 		}
 	})
 	if err == nil {
-		err = s.tally.checkTotals(s.builtCount, s.options.RunCount)
+		err = cmp.Or(s.tally.checkTotals(s.builtCount, s.options.RunCount), s.checkInputCounts(), s.countWants())
 	}
 	return err
+}
+
+// waitForReader blocks until the reader has the site's current events.
+func (s *buildSite) waitForReader() error {
+	end, err := s.fetchEnd(s.ctx, s.name)
+	if err != nil {
+		return err
+	}
+	return s.reader.waitForEvent(s.name, end)
+}
+
+func (s *buildSite) countWants() error {
+	request := s.newReplayRequest()
+	request.Filter.Types = []string{model.TypeWantCreated}
+	for page, err := range api.ReplayPages(s.ctx, s.client, request) {
+		if err != nil {
+			return err
+		}
+		s.tally.Wants += len(page.Events)
+	}
+	return nil
 }
 
 // drainRuns cancels the runs of liveJob and waits until they have ended.

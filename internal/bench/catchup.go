@@ -39,6 +39,12 @@ type CatchupScenario struct {
 	// RunCount is the live runs per site, which WorkerCount workers per site execute.
 	RunCount    int `json:"runs"`
 	WorkerCount int `json:"workers"`
+	// ConsumerCount consumers follow the merged order, in a role of their own.
+	ConsumerCount int `json:"consumers,omitempty"`
+	// ShardBy, unless it is empty, makes the consumers the members of one group.
+	ShardBy api.ShardKey `json:"shard_by,omitempty"`
+	// HQStorageNodes is the count of nodes of headquarters that do not vote.
+	HQStorageNodes int `json:"hq_storage_nodes,omitempty"`
 	// Warmup and Baseline precede the heal. SteadyState follows the end of the slowest site's catch-up.
 	Warmup      api.Duration `json:"warmup"`
 	Baseline    api.Duration `json:"baseline"`
@@ -58,6 +64,8 @@ type CatchupOptions struct {
 	HQEndpoints, HQLinkAddresses []string
 	// SiteNumber is the site of MeasureCatchupSite, from 1.
 	SiteNumber int
+	// LocalConsumerCount, unless it is 0, is how many of Scenario.ConsumerCount run in MeasureCatchupConsumers.
+	LocalConsumerCount int
 	// HealAt is when the uplinks heal. If it is zero, they heal once all sites have built their backlogs.
 	HealAt time.Time
 }
@@ -68,13 +76,14 @@ func (s CatchupScenario) validate() error {
 		validateHistory(s.History),
 		checkRange("events", s.EventCount, 1, maxEventCount),
 		checkRange("sites", s.SiteCount, 1, fleet.MaxSiteCount),
+		checkRange("hq-storage-nodes", s.HQStorageNodes, 0, fleet.MaxStorageNodeCount),
 		checkRate("rate", s.Rate), checkRate("hq-rate", s.HQRate), checkRate("forwarded-rate", s.ForwardedRate),
 		checkRange("site-skew", s.SiteSkew, 0, 0.9), checkRange("backlog-skew", s.BacklogSkew, 0, 1),
 		s.newLinkSettings().Validate(),
 		checkRange("runs", s.RunCount, 0, 10_000), checkRange("workers", s.WorkerCount, 1, fleet.MaxWorkerCount),
 		checkRange("warmup", s.Warmup, 0, maxDuration), checkRange("baseline", s.Baseline, minDuration, maxDuration),
 		checkRange("steady-state", s.SteadyState, 0, maxDuration), checkRange("fault-delay", s.FaultDelay, 0, maxDuration),
-		checkChoices("faults", []string{FaultHQLeader, FaultHQFollower, FaultFlap, FaultSiteLeaders}, s.Faults...),
+		checkChoices("faults", []string{FaultHQLeader, FaultHQFollower, FaultHQSlow, FaultFlap, FaultSiteLeaders}, s.Faults...),
 	)
 }
 
@@ -107,7 +116,7 @@ func (s CatchupScenario) newFleetOptions(siteCount int) fleet.Options {
 
 // catchup is one machine's share of a catch-up measurement.
 //
-// The measurement has one role per site and one for the load at headquarters.
+// The measurement has one role per site, one for the load at headquarters and one for the consumers.
 // Roles share nothing but a stream at headquarters, in which sites announce their
 // progress, so the same code runs in one process or on one machine per role:
 //
@@ -117,7 +126,7 @@ func (s CatchupScenario) newFleetOptions(siteCount int) fleet.Options {
 //  3. All uplinks heal. A site announces when headquarters has served the last
 //     event that the site had at the heal, and again when every node there has indexed it.
 //  4. After the last such announcement, live load continues for SteadyState.
-//  5. Each site replays its events at headquarters and compares them with its acknowledgements.
+//  5. Each site reads some of its streams and all its events at headquarters, and compares them with its acknowledgements.
 type catchup struct {
 	*run
 	options   CatchupOptions
@@ -144,7 +153,7 @@ func newCatchup(r *run, options CatchupOptions, hq *realm) *catchup {
 // MeasureCatchup runs the whole measurement on this machine. It starts
 // headquarters too, unless options.HQEndpoints locates one.
 func MeasureCatchup(ctx context.Context, options CatchupOptions) (CatchupPart, error) {
-	return measureCatchupRoles(ctx, options, 1, options.Scenario.SiteCount, true)
+	return measureCatchupRoles(ctx, options, catchupRoles{firstSiteNumber: 1, siteCount: options.Scenario.SiteCount, includesHQ: true, includesConsumers: true})
 }
 
 // MeasureCatchupSite runs the nodes, workers, uplink and load of one site against a running headquarters.
@@ -152,12 +161,26 @@ func MeasureCatchupSite(ctx context.Context, options CatchupOptions) (CatchupPar
 	if err := checkRange("site-number", options.SiteNumber, 1, options.Scenario.SiteCount); err != nil {
 		return CatchupPart{}, err
 	}
-	return measureCatchupRoles(ctx, options, options.SiteNumber, 1, false)
+	return measureCatchupRoles(ctx, options, catchupRoles{firstSiteNumber: options.SiteNumber, siteCount: 1})
 }
 
 // MeasureCatchupHQ runs the live load of a running headquarters.
 func MeasureCatchupHQ(ctx context.Context, options CatchupOptions) (CatchupPart, error) {
-	return measureCatchupRoles(ctx, options, 1, 0, true)
+	return measureCatchupRoles(ctx, options, catchupRoles{includesHQ: true})
+}
+
+// MeasureCatchupConsumers runs the consumers of a running headquarters.
+func MeasureCatchupConsumers(ctx context.Context, options CatchupOptions) (CatchupPart, error) {
+	if err := checkRange("local-consumers", options.LocalConsumerCount, 0, options.Scenario.ConsumerCount); err != nil {
+		return CatchupPart{}, err
+	}
+	return measureCatchupRoles(ctx, options, catchupRoles{includesConsumers: true})
+}
+
+// catchupRoles selects the roles of one process.
+type catchupRoles struct {
+	firstSiteNumber, siteCount    int
+	includesHQ, includesConsumers bool
 }
 
 func (o CatchupOptions) validate(localSiteCount int, includesHQ bool) error {
@@ -175,26 +198,34 @@ func (o CatchupOptions) validate(localSiteCount int, includesHQ bool) error {
 	return o.Scenario.validate()
 }
 
-func measureCatchupRoles(ctx context.Context, options CatchupOptions, firstSiteNumber, siteCount int, includesHQ bool) (CatchupPart, error) {
-	validate := func() error { return options.validate(siteCount, includesHQ) }
+func measureCatchupRoles(ctx context.Context, options CatchupOptions, selected catchupRoles) (CatchupPart, error) {
+	validate := func() error { return options.validate(selected.siteCount, selected.includesHQ) }
 	return execute(ctx, options.Host, validate, func(r *run) (CatchupPart, error) {
-		part := CatchupPart{Benchmark: catchupPartName, Scenario: options.Scenario, Sites: make([]SiteCatchup, siteCount)}
-		hq, sites, err := startCatchupRealms(r, options, firstSiteNumber, siteCount)
+		part := CatchupPart{Benchmark: catchupPartName, Scenario: options.Scenario, Sites: make([]SiteCatchup, selected.siteCount)}
+		hq, sites, err := startCatchupRealms(r, options, selected.firstSiteNumber, selected.siteCount)
 		if err != nil {
 			return part, err
 		}
 		r.ReportProgress("the nodes of headquarters are at %v", hq.listURLsLeaderFirst())
 		c := newCatchup(r, options, hq)
 		var roles sync.WaitGroup
+		machine := new(MachineCatchup)
+		roles.Go(func() { c.reportFailure("probe", c.measureMachine(machine)) })
 		for index, site := range sites {
-			roles.Go(func() { c.reportFailure(site.Name, c.runSite(site, firstSiteNumber+index, &part.Sites[index])) })
+			part.Sites[index].Machine = machine
+			roles.Go(func() {
+				c.reportFailure(site.Name, c.runSite(site, selected.firstSiteNumber+index, &part.Sites[index]))
+			})
 		}
-		if includesHQ {
-			part.HQ = new(RealmCatchup)
+		if selected.includesHQ {
+			part.HQ = &RealmCatchup{Machine: machine}
 			roles.Go(func() { c.reportFailure(fleet.HQ, c.runHQ(part.HQ)) })
 		}
+		if selected.includesConsumers {
+			roles.Go(func() { c.reportFailure("consumers", c.runConsumers(&part)) })
+		}
 		roles.Wait()
-		if includesHQ {
+		if selected.includesHQ {
 			part.HQ.Disk = hq.measureDisk(part.countVerifiedEvents())
 		}
 		return part, nil
@@ -205,6 +236,7 @@ func startCatchupRealms(r *run, options CatchupOptions, firstSiteNumber, siteCou
 	fleetOptions := options.Scenario.newFleetOptions(siteCount)
 	if len(options.HQEndpoints) == 0 {
 		fleetOptions.HQNodes, fleetOptions.HQNodeCores = options.HQNodes, options.HQNodeCores
+		fleetOptions.HQStorageNodes = options.Scenario.HQStorageNodes
 		if err := checkRange("hq-nodes", options.HQNodes, 1, fleet.MaxRealmNodeCount); err != nil {
 			return nil, nil, err
 		}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/notify"
 )
 
 const (
@@ -18,6 +18,7 @@ const (
 	siteReplayableType  = "SiteReplayable"
 	siteIndexedType     = "SiteIndexed"
 	siteMeasuredType    = "SiteMeasured"
+	siteStreamsReadType = "SiteStreamsRead"
 	roleFailedType      = "RoleFailed"
 	announcementTimeout = 5 * time.Second
 )
@@ -27,9 +28,10 @@ var errOtherRoleFailed = errors.New("another machine of the measurement failed")
 // barrier synchronizes the roles of a catch-up measurement through barrierStream.
 // It reaches headquarters directly, not through the uplink under measurement.
 type barrier struct {
-	hq        *realm
-	siteCount int
-	changed   notify.Broadcaster
+	hq            *realm
+	siteCount     int
+	changed       notify.Broadcaster
+	stopFollowing func()
 
 	mutex sync.Mutex
 	// commitTimes has those of the announcements, by event type.
@@ -38,7 +40,8 @@ type barrier struct {
 
 func startBarrier(hq *realm, siteCount int) *barrier {
 	b := &barrier{hq: hq, siteCount: siteCount, commitTimes: map[string][]time.Time{}}
-	hq.addCleanup(hq.startTask(b.followAnnouncements))
+	b.stopFollowing = hq.startTask(b.followAnnouncements)
+	hq.addCleanup(b.stopFollowing)
 	return b
 }
 

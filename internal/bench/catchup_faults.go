@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
-	"github.com/kolvana/realmlog/internal/notify"
 )
 
 // Faults during a catch-up. Killed nodes stay down.
@@ -16,6 +18,8 @@ const (
 	FaultHQLeader = "hq-leader"
 	// FaultHQFollower kills the node that follows the leader in the list of members.
 	FaultHQFollower = "hq-follower"
+	// FaultHQSlow lets the last member other than the leader run for only a quarter of the time.
+	FaultHQSlow = "hq-slow"
 	// FaultFlap repeatedly cuts the uplink of every third site.
 	FaultFlap = "flap"
 	// FaultSiteLeaders kills the leader of every fourth site.
@@ -23,8 +27,10 @@ const (
 )
 
 const (
-	flapDownTime = 2 * time.Second
-	flapUpTime   = 10 * time.Second
+	flapDownTime  = 2 * time.Second
+	flapUpTime    = 10 * time.Second
+	slowRunTime   = 5 * time.Millisecond
+	slowPauseTime = 3 * slowRunTime
 )
 
 // faultInjector injects faults until ctx ends and describes each to recordFault.
@@ -39,15 +45,36 @@ func (s CatchupScenario) countHQFaults() (count int) {
 	return count
 }
 
-// selectHQFaultTargets returns the indexes of the nodes that faults kills.
-func selectHQFaultTargets(faults []string, leaderIndex, nodeCount int) (indexes []int) {
-	if slices.Contains(faults, FaultHQLeader) {
-		indexes = append(indexes, leaderIndex)
+// selectHQFault returns the fault of the node with nodeIndex, or "".
+func selectHQFault(faults []string, nodeIndex, leaderIndex, nodeCount int) string {
+	slowIndex := nodeCount - 1
+	if slowIndex == leaderIndex {
+		slowIndex--
 	}
-	if slices.Contains(faults, FaultHQFollower) {
-		indexes = append(indexes, (leaderIndex+1)%nodeCount)
+	targets := map[string]int{FaultHQLeader: leaderIndex, FaultHQFollower: (leaderIndex + 1) % nodeCount, FaultHQSlow: slowIndex}
+	for _, fault := range faults {
+		if targetIndex, found := targets[fault]; found && targetIndex == nodeIndex {
+			return fault
+		}
 	}
-	return indexes
+	return ""
+}
+
+// injectNodeFault injects a result of selectHQFault. FaultHQSlow lasts until ctx ends.
+func injectNodeFault(ctx context.Context, node *fleet.Node, fault string) error {
+	if fault != FaultHQSlow {
+		node.Kill()
+		return nil
+	}
+	for ctx.Err() == nil {
+		pauseError := node.Pause()
+		time.Sleep(slowPauseTime)
+		if err := errors.Join(pauseError, node.Resume()); err != nil {
+			return err
+		}
+		time.Sleep(slowRunTime)
+	}
+	return nil
 }
 
 // startFaults runs inject from FaultDelay after the heal until stop is called.
@@ -63,14 +90,9 @@ func (c *catchup) startFaults(live *liveLoad, inject faultInjector) (stop func()
 	})
 }
 
-func killNode(node *fleet.Node, recordFault func(description string)) {
-	node.Kill()
-	recordFault("killed " + node.Name)
-}
-
 // injectHQFaults leaves a headquarters on other machines to ServeHQNode.
 func (c *catchup) injectHQFaults(ctx context.Context, recordFault func(description string)) error {
-	if c.scenario.countHQFaults() == 0 || c.hq.local == nil {
+	if len(c.scenario.Faults) == 0 || c.hq.local == nil {
 		return nil
 	}
 	leader, err := c.hq.local.WaitForLeader(ctx)
@@ -78,10 +100,14 @@ func (c *catchup) injectHQFaults(ctx context.Context, recordFault func(descripti
 		return err
 	}
 	nodes := c.hq.local.Nodes
-	for _, index := range selectHQFaultTargets(c.scenario.Faults, slices.Index(nodes, leader), len(nodes)) {
-		killNode(nodes[index], recordFault)
+	var injections errgroup.Group
+	for index, node := range nodes {
+		if fault := selectHQFault(c.scenario.Faults, index, slices.Index(nodes, leader), len(nodes)); fault != "" {
+			recordFault(fault + " on " + node.Name)
+			injections.Go(func() error { return injectNodeFault(ctx, node, fault) })
+		}
 	}
-	return nil
+	return injections.Wait()
 }
 
 func (s *catchupSite) injectSiteFaults(ctx context.Context, recordFault func(description string)) error {
@@ -90,7 +116,8 @@ func (s *catchupSite) injectSiteFaults(ctx context.Context, recordFault func(des
 		if err != nil {
 			return err
 		}
-		killNode(leader, recordFault)
+		leader.Kill()
+		recordFault("killed " + leader.Name)
 	}
 	if slices.Contains(s.scenario.Faults, FaultFlap) && s.number%3 == 1 {
 		return flapLink(ctx, s.uplink, func() { recordFault("cut the uplink of " + s.site.name) })

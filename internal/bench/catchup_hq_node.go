@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/node"
-	"github.com/kolvana/realmlog/internal/server/access"
 )
 
 // Offsets of a node's ports from its first one.
@@ -66,21 +66,22 @@ func (o HQNodeOptions) validate() error {
 	return errors.Join(
 		o.Scenario.validate(),
 		checkRange("node-number", o.NodeNumber, 1, len(o.Layout.Hosts)),
+		checkRange("hq-storage-nodes", o.Scenario.HQStorageNodes, 0, len(o.Layout.Hosts)-1),
 		checkRange("hq-base-port", o.Layout.BasePort, 1, 65_536-portsPerNode*len(o.Layout.Hosts)),
 	)
 }
 
 func (o HQNodeOptions) buildConfig() node.Config {
-	config := node.Config{Realm: fleet.HQ, Node: fleet.FormatNodeName(fleet.HQ, o.NodeNumber), Relays: fleet.NewOpenRelays()}
-	config.RemoteAppends = access.NewOpenRules(fleet.HQ)
+	config := node.Config{Realm: fleet.HQ, Relays: fleet.NewOpenRelays()}
+	config.RemoteAppends, config.Exports = api.NewOpenRules(fleet.HQ), api.NewOpenRules(fleet.HQ)
 	for index, host := range o.Layout.Hosts {
-		config.Members = append(config.Members, api.Member{
-			Name:        fleet.FormatNodeName(fleet.HQ, index+1),
-			GRPCAddress: o.Layout.formatAddress(host, index, grpcPortOffset),
-			HTTPAddress: o.Layout.formatAddress(host, index, httpPortOffset),
-			PeerAddress: o.Layout.formatAddress(host, index, peerPortOffset),
-		})
+		member := fleet.NewMember(fleet.HQ, index, len(o.Layout.Hosts)-o.Scenario.HQStorageNodes, o.Scenario.HQStorageNodes)
+		member.GRPCAddress = o.Layout.formatAddress(host, index, grpcPortOffset)
+		member.HTTPAddress = o.Layout.formatAddress(host, index, httpPortOffset)
+		member.PeerAddress = o.Layout.formatAddress(host, index, peerPortOffset)
+		config.Members = append(config.Members, member)
 	}
+	config.Node = config.Members[o.NodeNumber-1].Name
 	index, listenHost := o.NodeNumber-1, o.Layout.Hosts[o.NodeNumber-1]
 	if isLoopback := listenHost == "localhost" || net.ParseIP(listenHost).IsLoopback(); o.Insecure || o.TLS && !isLoopback {
 		listenHost = ""
@@ -101,12 +102,20 @@ type HQNodeResult struct {
 	CPUSeconds   float64 `json:"cpu_seconds"`
 	PeakRSSBytes uint64  `json:"peak_rss_bytes"`
 	DiskBytes    int64   `json:"disk_bytes"`
-	// WasKilled is true if the node was the target of a fault.
-	WasKilled bool `json:"killed"`
+	// WasKilled is true if a fault has killed the node.
+	WasKilled bool           `json:"killed"`
+	Machine   MachineCatchup `json:"machine"`
 }
 
-// ServeHQNode runs one node of a new headquarters until ctx ends or a fault
-// kills it. Node 1 founds the realm once all nodes run.
+// recordUsage changes nothing once served has exited.
+func (r *HQNodeResult) recordUsage(served *fleet.Node) {
+	if usage, err := ReadProcessUsage(served.PID()); err == nil {
+		r.CPUSeconds, r.PeakRSSBytes = usage.CPUSeconds, readPeakRSSBytes(served.PID())
+	}
+}
+
+// ServeHQNode runs one node of a new headquarters until ctx ends or, if a fault
+// kills it, the measurement ends. Node 1 bootstraps the realm once all nodes run.
 func ServeHQNode(ctx context.Context, options HQNodeOptions) (HQNodeResult, error) {
 	result, err := execute(ctx, options.Host, options.validate, func(r *run) (result HQNodeResult, err error) {
 		served, err := startHQNode(r, options)
@@ -114,11 +123,11 @@ func ServeHQNode(ctx context.Context, options HQNodeOptions) (HQNodeResult, erro
 			return result, err
 		}
 		result = HQNodeResult{Benchmark: "catchup-hq-node", Node: served.Name}
-		if result.WasKilled, err = waitForHQFault(r, options); err == nil && !result.WasKilled {
+		err = followCatchup(r, options, served, &result)
+		if err == nil && !result.WasKilled {
 			<-r.ctx.Done()
 		}
-		usage, _ := ReadProcessUsage(served.PID())
-		result.CPUSeconds, result.PeakRSSBytes = usage.CPUSeconds, readPeakRSSBytes(served.PID())
+		result.recordUsage(served)
 		served.Kill()
 		result.DiskBytes = SumFileSizes(served.DataDirectory)
 		return result, err
@@ -147,30 +156,48 @@ func startHQNode(r *run, options HQNodeOptions) (*fleet.Node, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, startTimeout)
 	defer cancel()
-	return served, fleet.FoundRealm(ctx, served)
+	return served, fleet.BootstrapRealm(ctx, served)
 }
 
-// waitForHQFault returns true at the time when a fault is due for this node, and
-// false once it is known that none is. Every machine looks up the leader before
-// the heal, so that all of them select the same nodes.
-func waitForHQFault(r *run, options HQNodeOptions) (isDue bool, err error) {
-	if options.Scenario.countHQFaults() == 0 {
-		return false, nil
-	}
+// followCatchup probes the machine and injects the fault of served, until all sites have ended their measurements.
+func followCatchup(r *run, options HQNodeOptions, served *fleet.Node, result *HQNodeResult) error {
 	hq, err := r.connectRealm(options.Layout.ListEndpoints(), startTimeout)
 	if err != nil {
-		return false, err
+		return err
 	}
-	healAt, err := newCatchup(r, options.CatchupOptions, hq).waitForHealTime()
+	c := newCatchup(r, options.CatchupOptions, hq)
+	defer c.barrier.stopFollowing()
+	stopFault := r.startTask(func(ctx context.Context) error {
+		fault, err := c.waitForHQFault(ctx, options)
+		if err != nil || fault == "" {
+			return err
+		}
+		result.recordUsage(served)
+		result.WasKilled = fault != FaultHQSlow
+		return injectNodeFault(ctx, served, fault)
+	})
+	defer stopFault()
+	err = c.measureMachine(&result.Machine)
 	if err != nil {
-		return false, err
+		// The fault may still wait for the heal.
+		r.abort(err)
 	}
-	r.sleepUntil(healAt.Add(-healPreparationTime))
-	status, err := hq.client.Status(r.ctx)
+	return err
+}
+
+// waitForHQFault returns the fault of this node, or "", when it is due. Every
+// machine looks up the leader before the heal, so that all of them select the same nodes.
+func (c *catchup) waitForHQFault(ctx context.Context, options HQNodeOptions) (fault string, _ error) {
+	healAt, err := c.waitForHealTime()
+	if err != nil {
+		return "", err
+	}
+	c.sleepUntil(healAt.Add(-healPreparationTime))
+	status, err := c.hq.client.Status(ctx)
+	if err != nil {
+		return "", err
+	}
 	leaderIndex := slices.IndexFunc(options.buildConfig().Members, func(member api.Member) bool { return member.Name == status.Leader })
-	if err != nil || !slices.Contains(selectHQFaultTargets(options.Scenario.Faults, leaderIndex, len(options.Layout.Hosts)), options.NodeNumber-1) {
-		return false, err
-	}
-	r.sleepUntil(healAt.Add(time.Duration(options.Scenario.FaultDelay)))
-	return r.ctx.Err() == nil, nil
+	fault = selectHQFault(c.scenario.Faults, options.NodeNumber-1, leaderIndex, len(options.Layout.Hosts))
+	return fault, notify.Sleep(ctx, time.Until(healAt.Add(time.Duration(c.scenario.FaultDelay))))
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/bench/load"
-	"github.com/kolvana/realmlog/internal/notify"
 )
 
 // healPreparationTime is how long before the heal a realm's term and CPU time are first read.

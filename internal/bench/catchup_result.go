@@ -44,6 +44,8 @@ type RealmCatchup struct {
 	InjectedFaults int             `json:"injected_faults"`
 	VerifiedEvents uint64          `json:"verified_events"`
 	Series         []CatchupSample `json:"series"`
+	// Machine is that of a site, or of the load at headquarters.
+	Machine *MachineCatchup `json:"machine,omitempty"`
 }
 
 // SiteCatchup has the measurements of one site.
@@ -64,18 +66,23 @@ type SiteCatchup struct {
 	LinkUtilization float64      `json:"link_utilization"`
 	Forwarded       load.Latency `json:"forwarded"`
 	// Freshness, from commit at the site to delivery at headquarters, and LiveBytesPerEvent cover the steady state.
-	Freshness         load.Latency `json:"freshness"`
-	LiveBytesPerEvent float64      `json:"live_bytes_per_event"`
-	LiveRuns          int          `json:"live_runs"`
-	LostLeases        int          `json:"lost_leases"`
+	Freshness         load.Latency       `json:"freshness"`
+	LiveBytesPerEvent float64            `json:"live_bytes_per_event"`
+	LiveRuns          int                `json:"live_runs"`
+	LostLeases        int                `json:"lost_leases"`
+	Digests           load.MergedDigests `json:"digests"`
+	// StreamReads and RepeatedStreamReads are the first and second reads of whole streams on one node of headquarters.
+	StreamReads         load.Latency `json:"stream_reads"`
+	RepeatedStreamReads load.Latency `json:"repeated_stream_reads"`
 }
 
 // CatchupPart has the measurements of the roles that one machine ran.
 type CatchupPart struct {
-	Benchmark string          `json:"benchmark"`
-	Scenario  CatchupScenario `json:"options"`
-	Sites     []SiteCatchup   `json:"sites"`
-	HQ        *RealmCatchup   `json:"hq"`
+	Benchmark string            `json:"benchmark"`
+	Scenario  CatchupScenario   `json:"options"`
+	Sites     []SiteCatchup     `json:"sites"`
+	HQ        *RealmCatchup     `json:"hq"`
+	Consumers []ConsumerCatchup `json:"consumers,omitempty"`
 }
 
 func (p CatchupPart) listRealms() (realms []RealmCatchup) {
@@ -105,7 +112,8 @@ func MergeCatchupParts(parts []CatchupPart) (merged CatchupPart, err error) {
 		if !reflect.DeepEqual(part.Scenario, parts[0].Scenario) {
 			return merged, fmt.Errorf("result %d has options %+v, but result 1 has %+v", index+1, part.Scenario, parts[0].Scenario)
 		}
-		merged = CatchupPart{Benchmark: part.Benchmark, Scenario: part.Scenario, Sites: append(merged.Sites, part.Sites...), HQ: cmp.Or(merged.HQ, part.HQ)}
+		merged.Benchmark, merged.Scenario, merged.HQ = part.Benchmark, part.Scenario, cmp.Or(merged.HQ, part.HQ)
+		merged.Sites, merged.Consumers = append(merged.Sites, part.Sites...), append(merged.Consumers, part.Consumers...)
 		for _, realm := range part.listRealms() {
 			names = append(names, realm.Realm)
 		}
@@ -120,6 +128,9 @@ func MergeCatchupParts(parts []CatchupPart) (merged CatchupPart, err error) {
 	missing := slices.DeleteFunc(slices.Clone(expected), func(name string) bool { return slices.Contains(names, name) })
 	if len(missing) > 0 || len(names) != len(expected) {
 		return merged, fmt.Errorf("expected one result for each of %d realms, but got %d; missing: %v", len(expected), len(names), missing)
+	}
+	if len(merged.Consumers) != merged.Scenario.ConsumerCount {
+		return merged, fmt.Errorf("expected results of %d consumers, but got %d; add the output of `bench catchup consumers`", merged.Scenario.ConsumerCount, len(merged.Consumers))
 	}
 	return merged, nil
 }
@@ -146,6 +157,24 @@ func (s *LiveSummary) add(realm RealmCatchup) {
 	s.FailedCount += realm.LiveBefore.FailedCount + max(realm.LiveDuring.FailedCount, realm.LiveUntilIndexed.FailedCount) + realm.LiveAfter.FailedCount
 }
 
+// SlowRealm is a realm whose live latency violates the gate, with the state of its machine.
+type SlowRealm struct {
+	Realm string `json:"realm"`
+	LiveSummary
+	Machine *MachineCatchup `json:"machine"`
+}
+
+func (p CatchupPart) listSlowRealms() (slowRealms []SlowRealm) {
+	for _, realm := range p.listRealms() {
+		summary := SlowRealm{Realm: realm.Realm, Machine: realm.Machine}
+		summary.add(realm)
+		if summary.P99During > gateMaxP99Milliseconds || summary.P99Ratio > gateMaxP99Ratio {
+			slowRealms = append(slowRealms, summary)
+		}
+	}
+	return slowRealms
+}
+
 // CatchupResult summarizes a measurement. A figure per site is that of the worst site.
 type CatchupResult struct {
 	Summary
@@ -160,26 +189,32 @@ type CatchupResult struct {
 	ForwardedP99         float64         `json:"forwarded_p99_ms"`
 	ForwardedFailedCount int64           `json:"forwarded_failed_count"`
 	FreshnessP99         float64         `json:"freshness_p99_ms"`
+	StreamReadP50        float64         `json:"stream_read_p50_ms"`
 	LiveBytesPerEvent    float64         `json:"live_bytes_per_event"`
 	InjectedFaults       int             `json:"injected_faults"`
 	Elections            uint64          `json:"elections"`
 	LiveRuns             int             `json:"live_runs"`
 	LostLeases           int             `json:"lost_leases"`
 	GateViolations       []string        `json:"gate_violations"`
+	SlowRealms           []SlowRealm     `json:"slow_realms,omitempty"`
 	GateHolds            bool            `json:"gate_holds"`
 	BacklogEvents        uint64          `json:"backlog_events"`
 	FastestSiteSeconds   float64         `json:"fastest_site_seconds"`
 	IndexedSeconds       float64         `json:"indexed_seconds"`
 	UplinkBytesPerEvent  float64         `json:"uplink_bytes_per_event"`
 	EventsPerSecond      float64         `json:"events_per_second"`
-	CatchupSeconds       float64         `json:"catchup_seconds"`
+	// Digests identifies the acknowledged events of all sites, for MeasureReplay.
+	Digests load.MergedDigests `json:"digests"`
+	// ReplayedSeconds is that of the slowest consumer.
+	ReplayedSeconds float64 `json:"replayed_seconds,omitempty"`
+	CatchupSeconds  float64 `json:"catchup_seconds"`
 }
 
 // Summarize returns the result of a part that covers all roles.
 func (p CatchupPart) Summarize() CatchupResult {
 	result := CatchupResult{
-		Summary:   Summary{Benchmark: "catchup", VerifiedEvents: p.countVerifiedEvents()},
-		Options:   p.Scenario,
+		Summary: Summary{Benchmark: "catchup", VerifiedEvents: p.countVerifiedEvents()},
+		Options: p.Scenario, Digests: load.MergedDigests{},
 		HQServers: p.HQ.Server, HQDisk: p.HQ.Disk, Elections: p.HQ.Elections, InjectedFaults: p.HQ.InjectedFaults,
 		FastestSiteSeconds: p.Sites[0].CatchupSeconds, LinkUtilization: p.Sites[0].LinkUtilization,
 	}
@@ -193,14 +228,34 @@ func (p CatchupPart) Summarize() CatchupResult {
 	result.UplinkBytesPerEvent = divide(uploadBytes, shippedEvents)
 	result.EventsPerSecond = divide(result.BacklogEvents, result.CatchupSeconds)
 	result.GateViolations = result.listGateViolations()
+	result.SlowRealms = p.listSlowRealms()
 	result.GateHolds = len(result.GateViolations) == 0
+	for _, consumer := range p.Consumers {
+		result.ReplayedSeconds = max(result.ReplayedSeconds, consumer.ReplayedSeconds)
+	}
 	return result
+}
+
+// VerifyConsumers returns an error unless every consumer has received the acknowledged events, whose digests are expected.
+func (p CatchupPart) VerifyConsumers(expected load.MergedDigests) (err error) {
+	if p.Scenario.ShardBy != "" && len(p.Consumers) > 0 {
+		var total load.MergedDigest
+		for _, member := range p.Consumers {
+			total.Merge(member.Digest)
+		}
+		return total.Compare(expected[""].String())
+	}
+	for _, consumer := range p.Consumers {
+		err = cmp.Or(err, consumer.Digest.Compare(expected[""].String()))
+	}
+	return err
 }
 
 func (r *CatchupResult) addSite(site SiteCatchup) {
 	if site.Server != nil {
 		r.SiteServers.add(*site.Server)
 	}
+	r.Digests.Add(site.Digests)
 	r.WorstSite.add(site.RealmCatchup)
 	r.ResumeSeconds = max(r.ResumeSeconds, site.ResumeSeconds)
 	r.CatchupSeconds = max(r.CatchupSeconds, site.CatchupSeconds)
@@ -209,6 +264,7 @@ func (r *CatchupResult) addSite(site SiteCatchup) {
 	r.LinkUtilization = min(r.LinkUtilization, site.LinkUtilization)
 	r.ForwardedP99 = max(r.ForwardedP99, site.Forwarded.P99)
 	r.FreshnessP99 = max(r.FreshnessP99, site.Freshness.P99)
+	r.StreamReadP50 = max(r.StreamReadP50, site.StreamReads.P50)
 	r.LiveBytesPerEvent = max(r.LiveBytesPerEvent, site.LiveBytesPerEvent)
 	r.ForwardedFailedCount += site.Forwarded.FailedCount
 	r.BacklogEvents += site.BacklogEvents

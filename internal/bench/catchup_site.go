@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -14,6 +15,7 @@ import (
 
 const (
 	forwardedStreamCount = 1000
+	streamReadCount      = 20
 	indexPollInterval    = 100 * time.Millisecond
 )
 
@@ -57,11 +59,34 @@ func (c *catchup) runSite(local *fleet.Realm, siteNumber int, result *SiteCatchu
 	if err := s.measure(weight * c.scenario.Rate); err != nil {
 		return err
 	}
+	if _, err := s.waitForCurrentEnd(); err != nil {
+		return err
+	}
+	if err := s.checkCorpusLength(); err != nil {
+		return err
+	}
+	result.Digests = s.writer.Ledger.ListMergedDigests()
 	// Verification starts only when it can no longer disturb another site's measurement.
 	if err := c.barrier.announceAndWait(siteMeasuredType, site.name); err != nil {
 		return err
 	}
-	return s.verifyAtHQ()
+	hqDriver, err := s.openHQNodeDriver()
+	if err != nil {
+		return err
+	}
+	if err := s.measureStreamReads(hqDriver); err != nil {
+		return err
+	}
+	return s.verifyAtHQ(hqDriver)
+}
+
+// checkCorpusLength refuses a repetition on a capped link, whose encoding would remember the first pass.
+func (s *catchupSite) checkCorpusLength() error {
+	if repeatedCount := s.writer.CountRepeatedRows(); repeatedCount > 0 && s.scenario.LinkMbitPerSecond > 0 {
+		return fmt.Errorf("--corpus %s is %d events too short for the backlog and the live load, and a repetition would understate the bytes on a capped link; pass a longer file or a smaller load",
+			s.scenario.CorpusName, repeatedCount)
+	}
+	return nil
 }
 
 // prepareBacklog cuts the uplink, appends the backlog and starts the runs.
@@ -76,7 +101,7 @@ func (s *catchupSite) prepareBacklog() (err error) {
 	if s.result.HistoryEventsPerSecond, err = s.site.fillHistory(s.writer, history); err != nil {
 		return err
 	}
-	if err := errors.Join(s.site.startRuns(s.scenario.RunCount), s.site.applySyncDelay()); err != nil {
+	if err := errors.Join(s.checkCorpusLength(), s.site.startRuns(s.scenario.RunCount), s.site.applySyncDelay()); err != nil {
 		return err
 	}
 	return s.barrier.announce(s.ctx, siteReadyType, s.site.name, "")
@@ -236,16 +261,27 @@ func (s *catchupSite) waitForCurrentEnd() (shippingProgress, error) {
 	return s.waitForProgress(end)
 }
 
+// measureStreamReads reads random streams of the site twice each through driver, and returns once all sites have.
+func (s *catchupSite) measureStreamReads(driver load.Driver) error {
+	var first, repeated load.Recorder
+	ledger, random := s.writer.Ledger, rand.New(rand.NewPCG(s.scenario.Seed, uint64(s.number)))
+	for range streamReadCount {
+		streamIndex := random.IntN(ledger.StreamCount())
+		for _, latencies := range []*load.Recorder{&first, &repeated} {
+			start := time.Now()
+			if _, err := ledger.VerifyStream(s.ctx, driver, streamIndex); err != nil {
+				return err
+			}
+			latencies.Record(time.Since(start), true)
+		}
+	}
+	s.result.StreamReads, s.result.RepeatedStreamReads = first.Summarize(), repeated.Summarize()
+	return s.barrier.announceAndWait(siteStreamsReadType, s.site.name)
+}
+
 // verifyAtHQ compares the site's events and its forwarded appends, as one node
 // of headquarters replays them, with their acknowledgements.
-func (s *catchupSite) verifyAtHQ() error {
-	if _, err := s.waitForCurrentEnd(); err != nil {
-		return err
-	}
-	driver, err := s.openHQNodeDriver()
-	if err != nil {
-		return err
-	}
+func (s *catchupSite) verifyAtHQ(driver load.Driver) error {
 	siteEventCount, err := s.writer.Ledger.VerifyReplay(s.ctx, driver, s.site.newReplayRequest())
 	if err != nil {
 		return err

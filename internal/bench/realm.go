@@ -5,9 +5,10 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
@@ -56,7 +57,7 @@ func (r *run) connectRealm(endpoints []string, timeout time.Duration) (connected
 	}
 	connected.name, connected.members = connected.start.Realm, connected.start.Members
 	page, err := connected.client.ReadEvents(r.ctx, api.ReadEventsRequest{
-		Realm: connected.name, After: api.Cursor(max(connected.start.Position, 1) - 1), Limit: 1, FoundingID: new(api.CurrentFounding),
+		Realm: connected.name, After: api.Cursor(max(connected.start.Position, 1) - 1), Limit: 1, History: api.CurrentHistory,
 	})
 	connected.startCursor = page.Cursor
 	return connected, err
@@ -70,13 +71,16 @@ func (r *run) connectLocalRealm(local *fleet.Realm) (*realm, error) {
 	return connected, err
 }
 
-func (r *realm) applySyncDelay() error {
+func (r *realm) applySyncDelay() error { return r.setAllSyncDelays(time.Duration(r.SyncDelay)) }
+
+// setAllSyncDelays sends its requests concurrently, because each can take hundreds of milliseconds
+// in a saturated load generator, and a leader whose disk is slow before the others transfers its role.
+func (r *realm) setAllSyncDelays(delay time.Duration) error {
+	var requests errgroup.Group
 	for _, node := range r.listLocalNodes() {
-		if err := r.setSyncDelay(node, time.Duration(r.SyncDelay)); err != nil {
-			return err
-		}
+		requests.Go(func() error { return r.setSyncDelay(node, delay) })
 	}
-	return nil
+	return requests.Wait()
 }
 
 func (r *realm) setSyncDelay(node *fleet.Node, delay time.Duration) error {
@@ -91,12 +95,8 @@ func (r *realm) listLocalNodes() []*fleet.Node {
 }
 
 func (r *realm) listURLsLeaderFirst() (urls []string) {
-	for _, member := range r.members {
-		index := len(urls)
-		if member.Name == r.start.Leader {
-			index = 0
-		}
-		urls = slices.Insert(urls, index, r.credentials.FormatBaseURL(member.HTTPAddress))
+	for _, member := range r.listMembersFrom(0) {
+		urls = append(urls, r.credentials.FormatBaseURL(member.HTTPAddress))
 	}
 	return urls
 }
@@ -152,7 +152,7 @@ func (r *realm) fetchEnd(ctx context.Context, origin string) (api.Position, erro
 
 // waitForEvent blocks until the realm has served the event of origin at position.
 func (r *realm) waitForEvent(origin string, position api.Position) error {
-	for _, err := range api.SubscribeEvents(r.ctx, r.client, api.ReadEventsRequest{Realm: origin, After: api.Cursor(position - 1), Limit: 1, FoundingID: new(api.CurrentFounding)}) {
+	for _, err := range api.SubscribeEvents(r.ctx, r.client, api.ReadEventsRequest{Realm: origin, After: api.Cursor(position - 1), Limit: 1, History: api.CurrentHistory}) {
 		return err
 	}
 	return r.ctx.Err()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/bench/load"
 	"github.com/kolvana/realmlog/internal/fleet"
 )
@@ -15,6 +14,8 @@ import (
 const (
 	InterfaceGRPC = "grpc"
 	InterfaceHTTP = "http"
+	// InterfaceKurrentDB applies to appends of one stream. Reads use the Go client.
+	InterfaceKurrentDB = "kurrentdb"
 )
 
 // Target selects the realm and the events of a benchmark that uses one realm.
@@ -28,14 +29,16 @@ type Target struct {
 	Interface string   `json:"interface"`
 	// ClientCount is the count of clients, each with its own connections, that share the load.
 	ClientCount int `json:"clients"`
+	// workerSlots, if positive, starts a worker with the realm.
+	workerSlots int
 }
 
 func (t Target) validate() error {
 	return errors.Join(
 		t.Validate(),
 		validateHistory(t.History),
-		checkChoices("interface", []string{InterfaceGRPC, InterfaceHTTP}, t.Interface),
-		checkRange("clients", t.ClientCount, 1, 1000),
+		checkChoices("interface", []string{InterfaceGRPC, InterfaceHTTP, InterfaceKurrentDB}, t.Interface),
+		checkRange("clients", t.ClientCount, 1, 100_000),
 	)
 }
 
@@ -51,32 +54,11 @@ func (r *run) openTarget(target Target) (*realm, error) {
 		}
 		return r.connectRealm(target.Endpoints, connectTimeout)
 	}
-	local, err := r.startFleet(fleet.Options{Shape: fleet.Shape{Sites: 1}})
+	local, err := r.startFleet(fleet.Options{Shape: fleet.Shape{Sites: 1, Workers: min(target.workerSlots, 1)}, WorkerSlots: target.workerSlots})
 	if err != nil {
 		return nil, err
 	}
 	return r.connectLocalRealm(local.Sites()[0])
-}
-
-// openDrivers returns the clients of target. A negative retryTimeout disables the Go client's retries.
-func (r *realm) openDrivers(target Target, retryTimeout time.Duration) (drivers []load.Driver, err error) {
-	for range target.ClientCount {
-		if target.Interface == InterfaceHTTP {
-			driver := load.NewHTTPDriver(r.listURLsLeaderFirst(), r.credentials)
-			r.addCleanup(func() { _ = driver.Close() })
-			drivers = append(drivers, driver)
-			continue
-		}
-		opened, err := r.openClient(client.Config{Endpoints: r.endpoints, RetryTimeout: retryTimeout})
-		if err != nil {
-			return nil, err
-		}
-		if err := opened.Connect(r.ctx); err != nil {
-			return nil, err
-		}
-		drivers = append(drivers, load.NewStoreDriver(opened))
-	}
-	return drivers, nil
 }
 
 // loadedRealm is the realm of a Target after its history has been appended.
@@ -93,7 +75,7 @@ func (r *run) loadTarget(target Target, retryTimeout time.Duration) (loaded load
 	if loaded.realm, err = r.openTarget(target); err != nil {
 		return loaded, err
 	}
-	r.ReportProgress("the leader of %s is at %s", loaded.name, loaded.listURLsLeaderFirst()[0])
+	r.ReportProgress("the leader of %s is at %s", loaded.name, r.credentials.FormatBaseURL(loaded.listMembersFrom(0)[0].HTTPAddress))
 	if loaded.drivers, err = loaded.openDrivers(target, retryTimeout); err != nil {
 		return loaded, err
 	}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -149,6 +150,8 @@ type DiskUsage struct {
 	BytesPerEvent float64 `json:"bytes_per_event"`
 	// StoreBytesPerEvent covers event logs and indexes, without the WAL, whose size does not grow with history.
 	StoreBytesPerEvent float64 `json:"store_bytes_per_event"`
+	// BlockBytesPerEvent covers only the sealed blocks of the event logs.
+	BlockBytesPerEvent float64 `json:"block_bytes_per_event"`
 }
 
 // measureDisk returns nil for a realm that the run did not start.
@@ -156,19 +159,25 @@ func (r *realm) measureDisk(eventCount uint64) *DiskUsage {
 	if r.local == nil {
 		return nil
 	}
-	var totalBytes, storeBytes int64
+	var totalBytes, storeBytes, blockBytes int64
 	nodeCount := int64(len(r.local.Nodes))
 	for _, node := range r.local.Nodes {
 		totalBytes += SumFileSizes(node.DataDirectory) / nodeCount
 		storeBytes += SumFileSizes(filepath.Join(node.DataDirectory, "store")) / nodeCount
+		blockBytes += sumFileSizesWithSuffix(filepath.Join(node.DataDirectory, "store"), ".seg") / nodeCount
 	}
-	return &DiskUsage{BytesPerNode: totalBytes, BytesPerEvent: divide(totalBytes, eventCount), StoreBytesPerEvent: divide(storeBytes, eventCount)}
+	return &DiskUsage{
+		BytesPerNode: totalBytes, BytesPerEvent: divide(totalBytes, eventCount),
+		StoreBytesPerEvent: divide(storeBytes, eventCount), BlockBytesPerEvent: divide(blockBytes, eventCount),
+	}
 }
 
 // SumFileSizes returns the bytes under directory. It skips files that a running node deletes meanwhile.
-func SumFileSizes(directory string) (byteCount int64) {
+func SumFileSizes(directory string) int64 { return sumFileSizesWithSuffix(directory, "") }
+
+func sumFileSizesWithSuffix(directory, suffix string) (byteCount int64) {
 	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() {
+		if err == nil && info.Mode().IsRegular() && strings.HasSuffix(info.Name(), suffix) {
 			byteCount += info.Size()
 		}
 		return nil

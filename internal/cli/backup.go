@@ -14,8 +14,8 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/store/backup"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -53,10 +53,16 @@ type backupSummary struct {
 	Time        time.Time    `json:"time"`
 	MirrorCount int          `json:"mirror_count"`
 	ByteCount   int64        `json:"bytes"`
+	// DeletedPosition is the last position that the backup omits because retention has deleted it.
+	DeletedPosition api.Position `json:"deleted_position,omitempty"`
 }
 
 func (s backupSummary) String() string {
-	return fmt.Sprintf("realm %s up to position %d (%s), %d mirrors, %d bytes", s.Realm, s.Position, s.Time.Format(time.RFC3339), s.MirrorCount, s.ByteCount)
+	text := fmt.Sprintf("realm %s up to position %d (%s), %d mirrors, %d bytes", s.Realm, s.Position, s.Time.Format(time.RFC3339), s.MirrorCount, s.ByteCount)
+	if s.DeletedPosition > 0 {
+		text += fmt.Sprintf("; the events up to position %d are only in the archive", s.DeletedPosition)
+	}
+	return text
 }
 
 // saveBackup gives the file its name only once it is complete, checked and durable.
@@ -120,11 +126,15 @@ func checkBackup(command *cobra.Command, progressVerb string, input io.Reader) (
 	if err == nil && header.After > 0 {
 		err = fmt.Errorf("%w: it omits the events up to position %d", backup.ErrInvalid, header.After)
 	}
+	if err != nil {
+		return backupSummary{}, err
+	}
 	manifest := header.Manifest
 	return backupSummary{
-		Realm: manifest.Realm, Position: manifest.OwnMark.Position, Time: manifest.CommitTime(),
+		DeletedPosition: manifest.Floors()[0].Position,
+		Realm:           manifest.Realm, Position: manifest.OwnMark.Position, Time: manifest.CommitTime(),
 		MirrorCount: manifest.MirrorCount(), ByteCount: reader.byteCount,
-	}, err
+	}, nil
 }
 
 // progressReader shows how many bytes have been read.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,8 +27,10 @@ const benchMinHeapBytes = 256 << 20
 func newBenchCommand() *cobra.Command {
 	command := newGroupCommand("bench", "Run a benchmark that verifies every answer and prints one JSON object",
 		newBenchAppendCommand(),
+		newBenchOverloadCommand(),
 		newBenchReplayCommand(),
 		newBenchCatchupCommand(),
+		newBenchSizeCommand(),
 		newBenchFailoverCommand(),
 		newBenchRestartCommand(),
 		newBenchBuildsCommand(),
@@ -100,8 +103,8 @@ func newTargetBenchmarkCommand[Options, Result any](name, summary string, option
 	flags := command.Flags()
 	addBenchHostFlags(flags, &target.Host)
 	addWorkloadFlags(flags, &target.Workload, &target.History)
-	flags.StringVar(&target.Interface, "interface", bench.InterfaceGRPC, "grpc (the Go client) or http")
-	flags.IntVar(&target.ClientCount, "clients", 1, "clients that share the load, each with its own connections")
+	flags.StringVar(&target.Interface, "interface", bench.InterfaceGRPC, "grpc (the Go client), http or kurrentdb")
+	flags.IntVar(&target.ClientCount, "clients", max(target.ClientCount, 1), "clients that share the load, each with its own connections")
 	return command
 }
 
@@ -120,15 +123,47 @@ func addBenchHostFlags(flags *pflag.FlagSet, host *bench.Host) {
 	flags.StringVar(&host.Executable, "node-binary", "", "realmlog binary that the nodes run (default: this one)")
 }
 
-// addWorkloadFlags takes the default of --events from history.
+// addWorkloadFlags takes the defaults of --streams and --events from workload and history.
 func addWorkloadFlags(flags *pflag.FlagSet, workload *load.Workload, history *load.History) {
 	flags.Uint64Var(&workload.Seed, "seed", 1, "seed of the generated events")
-	flags.IntVar(&workload.StreamCount, "streams", 50_000, "streams per realm")
+	flags.IntVar(&workload.StreamCount, "streams", cmp.Or(workload.StreamCount, 50_000), "streams per realm")
 	flags.Float64Var(&workload.Skew, "skew", 1.1, "Zipf exponent of the traffic over streams; 0 is uniform")
-	flags.IntVar(&workload.PayloadBytes, "payload-bytes", 0, "data bytes per event (default: a JSON sensor reading of about 251)")
+	flags.IntVar(&workload.PayloadBytes, "payload-bytes", 0, "bytes of binary data per event (default: JSON of about 250)")
 	flags.BoolVar(&workload.Incompressible, "incompressible", false, "use random bytes as data")
+	flags.StringVar(&workload.Payload, "payload", "", "varied (the default), or uniform: readings of one shape with random IDs")
+	addCorpusFlags(flags, workload)
 	flags.Int64Var(&history.EventCount, "events", history.EventCount, "events per realm that are appended before the measurement")
 	flags.IntVar(&history.BatchEvents, "batch-events", 100, "events per append for --events")
+}
+
+func addCorpusFlags(flags *pflag.FlagSet, workload *load.Workload) {
+	flags.Func("corpus", "`file` of JSON Lines, as from 'realmlog replay', that replaces the generated events", func(path string) (err error) {
+		workload.CorpusName = filepath.Base(path)
+		workload.Corpus, err = load.ReadCorpus(path)
+		return err
+	})
+	flags.BoolVar(&workload.SpreadsCorpus, "spread", false, "spread --corpus over --streams instead of its own streams")
+	flags.StringVar(&workload.IDs, "ids", "", "uuidv4 or uuidv7 (default: the IDs of --corpus or --payload uniform, else uuidv7)")
+}
+
+func newBenchSizeCommand() *cobra.Command {
+	var options bench.SizeOptions
+	command := newBenchmarkCommand("size", "Measure the bytes that your own events take on disk and on an uplink", &options.Host,
+		func(ctx context.Context, endpoints []string) (bench.SizeResult, error) {
+			if len(endpoints) > 0 {
+				return bench.SizeResult{}, errors.New("bench size starts its own nodes; remove --endpoint, and pass a file from `realmlog replay` as --corpus")
+			}
+			return bench.MeasureSize(ctx, options)
+		})
+	flags := command.Flags()
+	addCorpusFlags(flags, &options.Workload)
+	flags.IntVar(&options.StreamCount, "streams", 50_000, "equally busy streams for --spread")
+	flags.IntVar(&options.BatchEvents, "batch-events", 1, "events per append of the backlog")
+	flags.Float64Var(&options.Rate, "rate", 100, "live appends per second")
+	flags.BoolVar(&options.TLS, "tls", false, "use TLS and authentication on every connection")
+	flags.StringVar(&options.Executable, "node-binary", "", "realmlog binary that the nodes run (default: this one)")
+	addDurationFlag(flags, &options.Duration, "duration", 10*time.Second, "measured time under --rate")
+	return command
 }
 
 func newBenchAppendCommand() *cobra.Command {
@@ -155,6 +190,14 @@ func newBenchReplayCommand() *cobra.Command {
 	flags.IntVar(&options.ConsumerCount, "consumers", 1, "concurrent readers, each of which reads everything")
 	flags.IntVar(&options.PageEvents, "page-events", api.MaxPageEvents, "events per page of a replay")
 	flags.IntVar(&options.StreamReadCount, "stream-reads", 1000, "random streams that each consumer reads")
+	flags.BoolVar(&options.ReuseBuffers, "reuse-buffers", false, "let the Go client reuse the memory of each page")
+	flags.Float64Var(&options.Rate, "rate", 0, "live appends per second, whose latency is measured beside the reads")
+	addDurationFlag(flags, &options.Baseline, "baseline", 10*time.Second, "measured time under --rate before the reads")
+	flags.StringVar(&options.StoredDigest, "stored-digest", "", "only replay what a catch-up has left at --endpoint, and expect this entry of its digests")
+	flags.StringVar(&options.StreamPrefix, "stream-prefix", "", "the key of --stored-digest, which filters that replay")
+	flags.StringVar(&options.Group, "group", "", "only measure one replay that the consumers share as a new group with this `name`")
+	flags.IntVar(&options.GroupMemberCount, "group-members", 0, "members of --group on all machines (default: --consumers)")
+	flags.StringVar((*string)(&options.ShardBy), "shard-by", "", "origin or stream, for --group")
 	return command
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kolvana/realmlog/internal/bench"
-	"github.com/kolvana/realmlog/internal/eventjson"
+	"github.com/kolvana/realmlog/internal/event/eventjson"
 )
 
 // catchupFlags are shared by `bench catchup` and its subcommands, so that every machine can be given the same flags.
@@ -42,7 +42,7 @@ func newBenchCatchupCommand() *cobra.Command {
 	flags.TimeVar(&c.options.HealAt, "heal-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time of the heal (default: once all sites have their backlogs)")
 	command.Flags().IntVar(&c.options.HQNodes, "hq-nodes", 5, "nodes of headquarters")
 	c.addOutputFlags(command.Flags())
-	command.AddCommand(c.newSiteCommand(), c.newHQLoadCommand(), c.newHQNodeCommand(), c.newMergeCommand())
+	command.AddCommand(c.newSiteCommand(), c.newHQLoadCommand(), c.newConsumersCommand(), c.newHQNodeCommand(), c.newMergeCommand())
 	return command
 }
 
@@ -58,12 +58,15 @@ func addCatchupScenarioFlags(flags *pflag.FlagSet, scenario *bench.CatchupScenar
 	flags.Float64Var(&scenario.LinkMbitPerSecond, "link-mbit-s", 0, "rate of each uplink in each direction (default: uncapped)")
 	addDurationFlag(flags, &scenario.RTT, "rtt", 0, "round trip of each uplink")
 	addDurationFlag(flags, &scenario.Jitter, "jitter", 0, "largest random addition to a round trip")
+	flags.IntVar(&scenario.ConsumerCount, "consumers", 0, "consumers that follow the merged order of headquarters, beside its live load")
+	flags.StringVar((*string)(&scenario.ShardBy), "shard-by", "", "make the --consumers one group, divided by origin or stream")
+	flags.IntVar(&scenario.HQStorageNodes, "hq-storage-nodes", 0, "storage nodes of headquarters: in addition to --hq-nodes, or the last of --hq-hosts")
 	flags.IntVar(&scenario.RunCount, "runs", 0, "live runs per site")
 	flags.IntVar(&scenario.WorkerCount, "workers", 20, "workers per site that execute --runs")
 	addDurationFlag(flags, &scenario.Warmup, "warmup", 3*time.Second, "time under live load before the baseline")
 	addDurationFlag(flags, &scenario.Baseline, "baseline", 10*time.Second, "measured time under live load before the heal")
 	addDurationFlag(flags, &scenario.SteadyState, "steady-state", 5*time.Second, "measured time under live load after the catch-up")
-	flags.StringSliceVar(&scenario.Faults, "faults", nil, "faults during the catch-up: hq-leader, hq-follower, flap, site-leaders")
+	flags.StringSliceVar(&scenario.Faults, "faults", nil, "faults during the catch-up: hq-leader, hq-follower, hq-slow, flap, site-leaders")
 	addDurationFlag(flags, &scenario.FaultDelay, "fault-delay", 3*time.Second, "time from the heal to the faults")
 }
 
@@ -106,7 +109,8 @@ func (c *catchupFlags) summarize(whole bench.CatchupPart, err error) (bench.Catc
 	if c.detailsPath != "" {
 		err = errors.Join(err, json.NewEncoder(&details).Encode(whole), os.WriteFile(c.detailsPath, details.Bytes(), 0o644))
 	}
-	return whole.Summarize(), err
+	result := whole.Summarize()
+	return result, errors.Join(err, whole.VerifyConsumers(result.Digests))
 }
 
 func (c *catchupFlags) newSiteCommand() *cobra.Command {
@@ -125,6 +129,15 @@ func (c *catchupFlags) newHQLoadCommand() *cobra.Command {
 		})
 }
 
+func (c *catchupFlags) newConsumersCommand() *cobra.Command {
+	command := newBenchmarkCommand("consumers", "Run the --consumers of a headquarters elsewhere", &c.options.Host,
+		func(ctx context.Context, endpoints []string) (bench.CatchupPart, error) {
+			return bench.MeasureCatchupConsumers(ctx, c.resolveOptions(endpoints))
+		})
+	command.Flags().IntVar(&c.options.LocalConsumerCount, "local-consumers", 0, "how many of the --consumers run on this machine (default: all)")
+	return command
+}
+
 func (c *catchupFlags) newHQNodeCommand() *cobra.Command {
 	var options bench.HQNodeOptions
 	command := newBenchmarkCommand("hq-node", "Run one node of a new headquarters until interrupted", &c.options.Host,
@@ -140,7 +153,7 @@ func (c *catchupFlags) newHQNodeCommand() *cobra.Command {
 func (c *catchupFlags) newMergeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "merge FILE...",
-		Short: "Combine the outputs of all `site` commands and of `hq-load` into one result",
+		Short: "Combine the outputs of all `site` commands, `hq-load` and `consumers` into one result",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			result, err := c.summarize(mergeCatchupFiles(paths))
@@ -162,7 +175,7 @@ func mergeCatchupFiles(paths []string) (bench.CatchupPart, error) {
 			return bench.CatchupPart{}, err
 		}
 		if err := json.Unmarshal(eventjson.TrimByteOrderMark(data), &parts[index]); err != nil {
-			return bench.CatchupPart{}, fmt.Errorf("%s must hold the standard output of one successful `site` or `hq-load` command: %w", path, err)
+			return bench.CatchupPart{}, fmt.Errorf("%s must hold the standard output of one successful `site`, `hq-load` or `consumers` command: %w", path, err)
 		}
 	}
 	return bench.MergeCatchupParts(parts)

@@ -12,13 +12,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 )
 
 // clientMethod is a method expression of client.Client, such as (*client.Client).GetWant.
@@ -182,7 +181,7 @@ func (r resource[Item]) newCreateCommand(summary, example string, create func(co
 			if command.Flags().Changed("timeout") && !wait {
 				return newUsageError(command, "--timeout needs --wait")
 			}
-			id = cmp.Or(id, uuid.NewString())
+			id = cmp.Or(id, api.NewID())
 			return withClient(command, extractRealm(arguments[0]), func(_ context.Context, builds *client.Client) error {
 				item, err := create(command, builds, id, arguments[0])
 				if err != nil {
@@ -195,7 +194,7 @@ func (r resource[Item]) newCreateCommand(summary, example string, create func(co
 			})
 		},
 	}
-	command.Flags().StringVar(&id, "id", "", "ID that makes the command repeatable (default: a new UUID)")
+	command.Flags().StringVar(&id, "id", "", "ID that makes the command repeatable (default: a new UUIDv7)")
 	command.Flags().BoolVar(&wait, "wait", false, "wait until the "+r.noun+" ends")
 	addWaitTimeoutFlag(command)
 	return command

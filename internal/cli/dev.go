@@ -45,6 +45,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.Sites, "sites", 2, "count of sites")
 	flags.IntVar(&options.Nodes, "nodes", 5, "nodes per site")
 	flags.IntVar(&options.HQNodes, "hq-nodes", 5, "nodes of headquarters")
+	flags.IntVar(&options.HQStorageNodes, "hq-storage-nodes", 0, "further nodes of headquarters that hold mirrors and do not vote")
 	flags.IntVar(&options.SpareNodes, "spare-nodes", 0, "further nodes per realm that are configured but not started, for membership changes")
 	flags.IntVar(&options.Workers, "workers", 2, "workers per realm")
 	flags.IntVar(&options.WorkerSlots, "worker-slots", fleet.DefaultWorkerSlots, "concurrent runs per worker")
@@ -54,6 +55,9 @@ func newDevCommand() *cobra.Command {
 	flags.BoolVar(&options.ProxyPeers, "proxy-peers", false, "give each node and worker its own proxies, so that it can be isolated")
 	flags.DurationVar(&options.HeartbeatInterval, "heartbeat-interval", 5*time.Second, "interval of run heartbeats")
 	flags.DurationVar(&options.LeaseTimeout, "lease-timeout", 30*time.Second, "silence after which a run fails")
+	flags.StringSliceVar(&options.HQExports, "hq-exports", nil, "stream `PREFIXES` of headquarters that sites receive; {realm} is the site (default: hq/, or as in the resumed fleet)")
+	flags.StringVar(&options.ArchiveURL, "archive", "", "`URL` of the archive of headquarters: s3://BUCKET/PREFIX or file:///DIRECTORY (default: as in the resumed fleet)")
+	flags.Int64Var(&options.RetentionBytes, "retention-bytes", 0, "each node's budget for events and their indexes, from 33554432 on (default: nothing is deleted)")
 	flags.StringSliceVar(&dev.mirrors, "mirror", nil, "`SITE:ORIGIN` pairs: SITE mirrors the site ORIGIN through headquarters")
 	flags.StringSliceVar(&dev.directLinks, "direct-link", nil, "`FROM:TO[:ORIGIN...]` entries: site FROM dials site TO, and mirrors each ORIGIN through it")
 	command.AddCommand(
@@ -106,6 +110,7 @@ func (d *devFlags) resolveOptions(command *cobra.Command) (err error) {
 	adoptSaved("sites", &options.Sites, saved.Sites)
 	adoptSaved("nodes", &options.Nodes, saved.Nodes)
 	adoptSaved("hq-nodes", &options.HQNodes, saved.HQNodes)
+	adoptSaved("hq-storage-nodes", &options.HQStorageNodes, saved.HQStorageNodes)
 	adoptSaved("workers", &options.Workers, saved.Workers)
 	if d.runsDemo && options.Sites == 0 {
 		return errors.New("--demo needs at least one site, but --sites is 0")

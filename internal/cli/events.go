@@ -13,24 +13,26 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/eventjson"
+	"github.com/kolvana/realmlog/internal/event/eventjson"
+	"github.com/kolvana/realmlog/internal/event/eventtable"
+	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 // eventPrinter has the flags and the output that read and replay share.
 type eventPrinter struct {
-	command            *cobra.Command
-	limit              uint64
-	minPosition        uint64
-	follow             bool
-	backward           bool
-	stale              bool
-	requiredGeneration *api.Generation
-	foundingID         *api.FoundingID
+	command     *cobra.Command
+	limit       uint64
+	minPosition uint64
+	follow      bool
+	backward    bool
+	stale       bool
+	history     api.HistoryID
 
+	// table is nil for text and JSON.
+	table        eventtable.Writer
 	printedCount uint64
 	progress     *progressLine
 	mirror       *api.MirrorStatus
-	generation   api.Generation
 }
 
 func (p *eventPrinter) addFlags(command *cobra.Command) {
@@ -40,18 +42,15 @@ func (p *eventPrinter) addFlags(command *cobra.Command) {
 	flags.Uint64Var(&p.minPosition, "min-position", 0, "wait until the realm is readable up to this position")
 	flags.BoolVarP(&p.follow, "follow", "f", false, "continue with live events until interrupted")
 	flags.BoolVar(&p.backward, "backward", false, "newest first")
-	flags.Func("generation", "`number` of resolved forks of the mirror when the start was read; fails if a later fork has replaced it", func(text string) error {
-		number, err := strconv.ParseUint(text, 10, 64)
-		if err != nil {
-			return errors.New("must be a non-negative integer")
-		}
-		p.requiredGeneration = new(api.Generation(number))
+	flags.TextVar(&p.history, "history", p.history, "history `ID` in which the start was read, or \"current\"; fails if its event is lost")
+	flags.Func("founding-id", "", func(text string) error {
+		p.history = history.ParseFoundingID(text)
 		return nil
 	})
-	flags.Func("founding-id", "founding `ID` of the realm when the start was read, or \"current\" for a position or version of the current history", func(text string) error {
-		p.foundingID = new(api.FoundingID(text))
-		return nil
-	})
+	flags.Uint64("generation", 0, "")
+	for _, replaced := range []string{"founding-id", "generation"} {
+		flags.Lookup(replaced).Hidden = true
+	}
 	addConsistencyFlag(command, &p.stale)
 	command.MarkFlagsMutuallyExclusive("follow", "backward")
 }
@@ -69,16 +68,19 @@ func addConsistencyFlag(command *cobra.Command, stale *bool) {
 func (p *eventPrinter) selectPageLimit() int { return int(min(p.limit, api.DefaultPageEvents)) }
 
 // printPage prints the events that are within the limit and returns them.
-func (p *eventPrinter) printPage(events []api.Event, mirror *api.MirrorStatus, generation api.Generation) ([]api.Event, error) {
+func (p *eventPrinter) printPage(events []api.Event, mirror *api.MirrorStatus) ([]api.Event, error) {
 	if p.limit > 0 {
 		events = events[:min(uint64(len(events)), p.limit-p.printedCount)]
 	}
-	p.printedCount, p.mirror, p.generation = p.printedCount+uint64(len(events)), mirror, generation
-	if p.progress == nil && isRegularFile(p.command.OutOrStdout()) {
+	p.printedCount, p.mirror = p.printedCount+uint64(len(events)), mirror
+	if p.progress == nil && (p.table != nil || isRegularFile(p.command.OutOrStdout())) {
 		p.progress = newProgressLine(p.command)
 	}
 	if p.progress != nil {
 		p.progress.update("%d events", p.printedCount)
+	}
+	if p.table != nil {
+		return events, p.table.WriteEvents(events)
 	}
 	encode := appendEventText
 	if isJSONOutput(p.command) {
@@ -98,15 +100,14 @@ func (p *eventPrinter) finish(err error) error {
 		p.progress.clear()
 	}
 	if p.mirror != nil && !isJSONOutput(p.command) {
-		name := p.mirror.Realm
-		if p.generation > 0 {
-			name += fmt.Sprintf(", generation %d", p.generation)
-		}
 		fmt.Fprintf(p.command.ErrOrStderr(), "mirror of %s: position %d of %d, last contact %s\n",
-			name, p.mirror.Position, p.mirror.SourcePosition, formatLastContact(p.mirror.LastContact))
+			p.mirror.Realm, p.mirror.Position, p.mirror.SourcePosition, formatLastContact(p.mirror.LastContact))
 	}
 	if p.follow && p.command.Context().Err() != nil {
-		return nil
+		err = nil
+	}
+	if p.table != nil {
+		return p.table.Finish(err)
 	}
 	return err
 }

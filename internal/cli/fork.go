@@ -43,7 +43,8 @@ func resolveFork(command *cobra.Command, admin api.Maintenance, request api.Reso
 		if err := requireConfirmation(command, "archive "+describeResolution(resolution)); err != nil {
 			return err
 		}
-		if resolution, err = admin.ResolveFork(command.Context(), request); err != nil {
+		resolution, err = admin.ResolveFork(command.Context(), request)
+		if err != nil {
 			return err
 		}
 		verb = "archived"

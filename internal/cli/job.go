@@ -2,12 +2,17 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobcode"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobfile"
 )
 
@@ -15,13 +20,13 @@ const maxJobFileBytes = 8 << 20
 
 var jobListing = listing[api.JobInfo]{
 	plural:  "jobs",
-	columns: []any{"NAME", "PUBLISHED BY", "VERSION", "PARTITION", "SCHEDULE", "UPDATED"},
+	columns: []any{"NAME", "PUBLISHED BY", "VERSION", "PARTITION", "SCHEDULE", "UPDATED", "CODE VERSION"},
 	formatRow: func(job api.JobInfo) []any {
 		cron := ""
 		if job.Schedule != nil {
 			cron = job.Schedule.Cron
 		}
-		return []any{job.Name, job.Realm, job.Version, job.Partition, cron, formatTime(job.UpdatedAt)}
+		return []any{job.Name, job.Realm, job.Version, job.Partition, cron, formatTime(job.UpdatedAt), job.CodeVersion}
 	},
 	fetchPage: func(ctx context.Context, builds api.Builds, request api.BuildListRequest) ([]api.JobInfo, string, error) {
 		list, err := builds.ListJobs(ctx, request)
@@ -38,21 +43,38 @@ func newJobCommand() *cobra.Command {
 			return callAndPrint(command, extractRealm(arguments[0]), (*client.Client).GetJob, api.JobRequest{Name: arguments[0]}, writeFields)
 		},
 	}
-	return newGroupCommand("job", "Define the jobs that build partitions", newJobApplyCommand(), jobListing.newCommand(), show, newJobDeleteCommand())
+	rebuild := &cobra.Command{
+		Use:     "rebuild [REALM/]NAME",
+		Short:   "Rebuild a job's partitions that have another code version, and their consumers, in all realms",
+		Example: "  realmlog partition list --realm '*' --job forecast --state stale\n  realmlog job rebuild forecast",
+		Args:    requireArgument("NAME"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return callAndPrint(command, extractRealm(arguments[0]), (*client.Client).RebuildJob, api.JobRequest{Name: arguments[0]}, writeFields)
+		},
+	}
+	return newGroupCommand("job", "Define the jobs that build partitions", newJobApplyCommand(), jobListing.newCommand(), show, rebuild, newJobDeleteCommand())
 }
 
 func newJobApplyCommand() *cobra.Command {
 	var request api.ApplyJobsRequest
 	var paths []string
 	command := &cobra.Command{
-		Use:     "apply FILE...",
-		Short:   "Create or replace the jobs in YAML files, atomically; - is standard input",
-		Example: "  realmlog job apply jobs.yaml",
+		Use:     "apply FILE... | DIRECTORY",
+		Short:   "Create or replace the jobs in YAML files, or in a directory with their code, atomically; - is standard input",
+		Example: "  realmlog job apply jobs.yaml\n  realmlog job apply forecast/    # has jobs.yaml and the code",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if paths = append(paths, arguments...); len(paths) == 0 {
 				return newUsageError(command, "expected a job FILE")
 			}
 			for _, path := range paths {
+				path, code, err := readJobDirectory(path)
+				if err != nil {
+					return err
+				}
+				if code != nil && len(paths) > 1 {
+					return newUsageError(command, "a DIRECTORY must be the only argument")
+				}
+				request.Code = code
 				content, err := readInput(command, path, maxJobFileBytes)
 				if err != nil {
 					return err
@@ -71,6 +93,30 @@ func newJobApplyCommand() *cobra.Command {
 	command.Flags().StringArrayVarP(&paths, "file", "f", nil, "job `file`, the same as an argument")
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "check the jobs and store nothing")
 	return command
+}
+
+// readJobDirectory returns the job file in the directory path, and the archive of its other files if it has any. For a file it returns path.
+func readJobDirectory(path string) (jobFilePath string, code []byte, _ error) {
+	if !isDirectory(path) {
+		return path, nil, nil
+	}
+	names, _ := fs.Glob(os.DirFS(path), "jobs.y*ml") // Only a malformed pattern is an error.
+	if len(names) != 1 {
+		return "", nil, fmt.Errorf("directory %q must have one file jobs.yaml or jobs.yml", path)
+	}
+	tree, err := jobcode.ReadDirectory(path, names[0])
+	if err == nil && !tree.IsEmpty() {
+		code, err = tree.Encode()
+	}
+	if err != nil {
+		return "", nil, fmt.Errorf("directory %q: %w", path, err)
+	}
+	return filepath.Join(path, names[0]), code, nil
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }
 
 func newJobDeleteCommand() *cobra.Command {

@@ -18,6 +18,9 @@ func newMemberCommand() *cobra.Command {
 }
 
 func formatRole(member api.Member) string {
+	if member.Storage {
+		return "storage"
+	}
 	if member.Learner {
 		return "learner"
 	}
@@ -50,7 +53,7 @@ func newMemberAddCommand() *cobra.Command {
 	var member api.Member
 	command := &cobra.Command{
 		Use:   "add NAME",
-		Short: "Add a node as a learner; it becomes a voter once it has caught up",
+		Short: "Add a node; without --storage it becomes a voter once it has caught up",
 		Args:  requireArgument("NAME"),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			member.Name, member.Learner = arguments[0], true
@@ -59,11 +62,16 @@ func newMemberAddCommand() *cobra.Command {
 					return err
 				}
 				return printResult(command, member, func(output io.Writer) {
+					if member.Storage {
+						fmt.Fprintf(output, "added %s as a storage node\n", member.Name)
+						return
+					}
 					fmt.Fprintf(output, "added %s as a learner; `realmlog member list` shows when it is a voter\n", member.Name)
 				})
 			})
 		},
 	}
+	command.Flags().BoolVar(&member.Storage, "storage", false, "add a storage node, which holds mirrors and never votes")
 	command.Flags().StringVar(&member.PeerAddress, "peer-address", "", "`HOST:PORT` for the realm's other nodes (required)")
 	command.Flags().StringVar(&member.GRPCAddress, "grpc-address", "", "`HOST:PORT` of the gRPC API (required)")
 	command.Flags().StringVar(&member.HTTPAddress, "http-address", "", "`HOST:PORT` of the HTTP API (required)")

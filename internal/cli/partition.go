@@ -13,9 +13,9 @@ import (
 var partitionListing = listing[api.Partition]{
 	plural:  "partitions",
 	filters: []string{"state", "job", "partition-prefix"},
-	columns: []any{"PARTITION", "STATE", "JOB", "RUN", "UPDATED"},
+	columns: []any{"PARTITION", "STATE", "JOB", "RUN", "UPDATED", "CODE VERSION"},
 	formatRow: func(partition api.Partition) []any {
-		return []any{partition.Partition, partition.State, partition.Job, partition.RunID, formatTime(partition.UpdatedAt)}
+		return []any{partition.Partition, partition.State, partition.Job, partition.RunID, formatTime(partition.UpdatedAt), partition.CodeVersion}
 	},
 	fetchPage: func(ctx context.Context, builds api.Builds, request api.BuildListRequest) ([]api.Partition, string, error) {
 		list, err := builds.ListPartitions(ctx, request)
@@ -32,18 +32,26 @@ func newPartitionCommand() *cobra.Command {
 			return callAndPrint(command, extractRealm(arguments[0]), (*client.Client).GetPartition, api.PartitionRequest{Partition: arguments[0]}, writeFields)
 		},
 	}
+	var lastGood bool
 	cat := &cobra.Command{
 		Use:   "cat REALM/PATH",
 		Short: "Print a partition's output",
 		Args:  requireArgument("REALM/PATH"),
-		RunE:  func(command *cobra.Command, arguments []string) error { return printOutput(command, arguments[0]) },
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return printOutput(command, api.PartitionRequest{Partition: arguments[0], LastGood: lastGood})
+		},
 	}
+	cat.Flags().BoolVar(&lastGood, "last-good", false, "print the output of the last successful run if there is no current one")
 	return newGroupCommand("partition", "Inspect partitions and their outputs", partitionListing.newCommand(), show, cat, newPartitionLogsCommand())
 }
 
-func printOutput(command *cobra.Command, partition string) error {
+func printOutput(command *cobra.Command, request api.PartitionRequest) error {
+	partition := request.Partition
 	return withClient(command, extractRealm(partition), func(ctx context.Context, builds *client.Client) error {
-		output, err := builds.GetOutput(ctx, api.PartitionRequest{Partition: partition})
+		output, err := builds.GetOutput(ctx, request)
+		if err == nil && output.Outdated != "" {
+			command.PrintErrf("warning: this output of run %s is outdated; the partition is %s\n", output.RunID, output.Outdated)
+		}
 		switch {
 		case err != nil:
 			return err

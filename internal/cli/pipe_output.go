@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 )
 
 const (
@@ -71,8 +71,9 @@ func (p *pipeOutput) Write(data []byte) (int, error) {
 func (p *pipeOutput) addPage(lastEvent api.Event) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	// Any other field would retain the allocation of the whole page.
-	p.pending = append(p.pending, pendingPage{p.writtenBytes.Load(), api.Event{Cursor: lastEvent.Cursor, Time: lastEvent.Time}})
+	// These fields would retain the allocation of the whole page.
+	lastEvent.NewEvent, lastEvent.Stream = api.NewEvent{}, ""
+	p.pending = append(p.pending, pendingPage{p.writtenBytes.Load(), lastEvent})
 	notify.Signal(p.pageAdded)
 }
 

@@ -21,7 +21,7 @@ func newReadCommand() *cobra.Command {
 			request := api.ReadStreamRequest{
 				Stream: arguments[0], Backward: printer.backward, Limit: printer.selectPageLimit(),
 				Stale: printer.stale, Wait: printer.follow, MinPosition: api.Position(printer.minPosition),
-				Generation: printer.requiredGeneration, FoundingID: printer.foundingID,
+				History: printer.history,
 			}
 			if command.Flags().Changed("from") {
 				request.From = new(api.Version(from))
@@ -29,7 +29,7 @@ func newReadCommand() *cobra.Command {
 			return withClient(command, extractRealm(request.Stream), func(ctx context.Context, store *client.Client) error {
 				for page, err := range api.ReadStreamPages(ctx, store, request) {
 					if err == nil {
-						_, err = printer.printPage(page.Events, page.Mirror, page.Generation)
+						_, err = printer.printPage(page.Events, page.Mirror)
 					}
 					if err != nil || printer.hasReachedLimit() {
 						return printer.finish(err)

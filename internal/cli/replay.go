@@ -19,20 +19,30 @@ func newReplayCommand() *cobra.Command {
 		printer      eventPrinter
 		request      api.ReadEventsRequest
 		consumerName string
+		group        groupReplay
+		tableFormat  string
 	)
 	command := &cobra.Command{
 		Use:   "replay",
 		Short: "Print the events of one realm, or of all realms in the merged order",
 		Example: `  realmlog replay --realm site-01 --since 1h
-  realmlog replay --type SensorReading --follow --consumer warehouse --json`,
+  realmlog replay --type SensorReading --follow --consumer warehouse --json
+  realmlog replay --follow --group indexer --json
+  realmlog replay --stream-prefix 'site-*/inventory/' --format parquet > inventory.parquet`,
 		Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := printer.openTable(tableFormat); err != nil {
+				return err
+			}
 			request.Backward, request.Limit, request.Stale = printer.backward, printer.selectPageLimit(), printer.stale
 			request.Wait, request.MinPosition = printer.follow, api.Position(printer.minPosition)
-			request.Generation, request.FoundingID = printer.requiredGeneration, printer.foundingID
+			request.History, request.ReuseBuffers = printer.history, true
 			return withClient(command, request.Realm, func(ctx context.Context, store *client.Client) error {
+				if command.Flags().Changed("group") {
+					return group.printEvents(ctx, &printer, store, request)
+				}
 				if !command.Flags().Changed("consumer") {
-					err := printer.printReplay(api.ReplayPages(ctx, store, request), func(api.Event) {})
+					err := printer.printReplay(replayInOneOrder(ctx, store, request), func(api.Event) {})
 					if err == nil && printer.printedCount == 0 {
 						return checkPrefixRealm(ctx, store, request)
 					}
@@ -42,7 +52,7 @@ func newReplayCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return cmp.Or(printer.printConsumer(ctx, consumer), consumer.Close())
+				return cmp.Or(printer.printConsumer(ctx, consumer.ReadPages(ctx), consumer.Acknowledge), consumer.Close())
 			})
 		},
 	}
@@ -50,19 +60,24 @@ func newReplayCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&request.Realm, "realm", "", "origin realm, replayed by position (default: all, in the merged order)")
 	flags.Uint64Var((*uint64)(&request.After), "after", 0, "start after this `cursor`")
-	flags.StringVar(&request.Filter.StreamPrefix, "stream-prefix", "", "only streams with this prefix, which includes the realm")
+	flags.StringVar((*string)(&request.Token), "token", "", "start after the page with this resume `token`")
+	flags.StringVar(&request.Filter.StreamPrefix, "stream-prefix", "", "only streams with this prefix, which includes the realm or a pattern, as in site-*/inventory/")
+	flags.StringArrayVar(&request.Filter.Origins, "origin", nil, "only events of this `realm` or pattern; repeatable")
 	flags.StringArrayVar(&request.Filter.Types, "type", nil, "only events of this `type`; repeatable")
 	flags.Func("since", "only events committed at or after this `time`: RFC 3339, a UTC date, or an age such as 2h", newTimeParser(&request.Filter.Since))
 	flags.Func("until", "only events committed before this `time`", newTimeParser(&request.Filter.Until))
 	flags.StringVar(&consumerName, "consumer", "", "resume from, and save, the cursor with this `name`")
+	flags.StringVar(&tableFormat, "format", "", "write a table to standard output: parquet, or arrow for an IPC stream")
+	command.MarkFlagsMutuallyExclusive("consumer", "format")
 	command.MarkFlagsMutuallyExclusive("consumer", "backward")
 	command.MarkFlagsMutuallyExclusive("follow", "until")
+	group.addFlags(command)
 	return command
 }
 
 // checkPrefixRealm explains an empty replay of the merged order whose stream prefix starts with an unknown realm.
 func checkPrefixRealm(ctx context.Context, store api.Store, request api.ReadEventsRequest) error {
-	prefix := request.Filter.StreamPrefix
+	prefix := request.Filter.LiteralPrefix()
 	if request.Realm != "" || request.Wait || extractRealm(prefix) == "" {
 		return nil
 	}
@@ -90,13 +105,13 @@ func newTimeParser(target *time.Time) func(string) error {
 }
 
 // printConsumer acknowledges events once they are written, or once the reader of a pipe has taken them.
-func (p *eventPrinter) printConsumer(ctx context.Context, consumer *client.Consumer) error {
-	pipe := startPipeOutput(ctx, p.command.OutOrStdout(), consumer.Acknowledge)
+func (p *eventPrinter) printConsumer(ctx context.Context, pages iter.Seq2[api.EventPage, error], acknowledge func(api.Event)) error {
+	pipe := startPipeOutput(ctx, p.command.OutOrStdout(), acknowledge)
 	if pipe == nil {
-		return p.printReplay(consumer.ReadPages(ctx), consumer.Acknowledge)
+		return p.printReplay(pages, acknowledge)
 	}
 	p.command.SetOut(pipe)
-	printErr, pipeErr := p.printReplay(consumer.ReadPages(ctx), pipe.addPage), pipe.waitForReader()
+	printErr, pipeErr := p.printReplay(pages, pipe.addPage), pipe.waitForReader()
 	if ctx.Err() != nil {
 		// An interrupt from a terminal ends the reader too.
 		return printErr
@@ -110,7 +125,7 @@ func (p *eventPrinter) printReplay(pages iter.Seq2[api.EventPage, error], acknow
 		if err != nil {
 			return p.finish(err)
 		}
-		printed, err := p.printPage(page.Events, page.Mirror, page.Generation)
+		printed, err := p.printPage(page.Events, page.Mirror)
 		if err != nil {
 			return p.finish(err)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,7 +14,8 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/auth/login"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 const (
@@ -27,16 +29,16 @@ const (
 func newRestoreCommand() *cobra.Command {
 	var restore restoration
 	command := &cobra.Command{
-		Use:   "restore {FILE | --from-mirror ENDPOINTS}",
-		Short: "Found a realm again, from a backup or from another realm's mirror of it",
-		Long: "Restore replaces `realmlog init` for a realm whose nodes are all running and empty. It starts a new\n" +
-			"incarnation at the end of the backup or mirror; " + restoreWarning + ".",
+		Use:   "restore {FILE | --from-mirror ENDPOINTS | --from-archive URL}",
+		Short: "Found a realm again, from a backup, from another realm's mirror of it or from the archive",
+		Long: "Restore replaces `realmlog init` for a realm whose nodes are all running and empty. It adds the events\n" +
+			"of the longest mirror that a linked realm offers, and starts a new incarnation after them;\n" + restoreWarning + ".",
 		Example: "  realmlog restore --endpoint 10.0.1.11:7401 --from-mirror hq-1:7401\n" +
 			"  realmlog restore --endpoint 10.0.1.11:7401 site-01.backup --dry-run",
 		Args: allowArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if (len(arguments) == 1) == (len(restore.mirrorEndpoints) > 0) {
-				return errors.New("pass either a backup FILE or --from-mirror")
+			if len(arguments)+min(len(restore.mirrorEndpoints), 1)+min(len(restore.archiveURL), 1) != 1 {
+				return errors.New("pass either a backup FILE or --from-mirror or --from-archive")
 			}
 			if !isRealmSelected(command) {
 				return errors.New("pass --endpoint with a node of the realm to restore")
@@ -48,7 +50,10 @@ func newRestoreCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringSliceVar(&restore.mirrorEndpoints, "from-mirror", nil, "comma-separated `addresses` of nodes of the realm that has the mirror")
+	command.Flags().StringVar(&restore.archiveURL, "from-archive", "", "`URL` of the archive of headquarters")
+	command.Flags().StringVar(&restore.archiveHistory, "history", api.CurrentHistory.String(), "`ID` of the history of headquarters, if the archive has several")
 	command.Flags().String("mirror-cert", "", "an admin's client certificate `file` for the realm of --from-mirror (default: the same login)")
+	command.Flags().StringSliceVar(&restore.ignoredCopies, "ignore-copies", nil, "comma-separated `patterns` of realms whose mirrors are neither awaited nor used; '*' restores only the source")
 	command.Flags().BoolVar(&restore.isDryRun, "dry-run", false, "check the source and the nodes, show what would be restored, and change nothing")
 	addConfirmationFlag(command)
 	return command
@@ -56,8 +61,9 @@ func newRestoreCommand() *cobra.Command {
 
 // restoration is one run of the restore command.
 type restoration struct {
-	mirrorEndpoints []string
-	isDryRun        bool
+	mirrorEndpoints, ignoredCopies []string
+	archiveURL, archiveHistory     string
+	isDryRun                       bool
 
 	command *cobra.Command
 	target  *client.Client
@@ -69,9 +75,12 @@ func (r *restoration) restoreRealm(ctx context.Context, backupPath string) error
 		return err
 	}
 	var incarnation api.Incarnation
-	if len(r.mirrorEndpoints) > 0 {
+	switch {
+	case len(r.mirrorEndpoints) > 0:
 		incarnation, err = r.restoreFromMirror(ctx, state)
-	} else {
+	case r.archiveURL != "":
+		incarnation, err = r.restoreFromArchive(ctx, state)
+	default:
 		incarnation, err = r.restoreFromFile(ctx, state.Realm, backupPath)
 	}
 	if err != nil {
@@ -91,10 +100,6 @@ func (r *restoration) restoreRealm(ctx context.Context, backupPath string) error
 	return printResult(r.command, result, func(output io.Writer) { fmt.Fprintln(output, verb, describeRestore(incarnation)) })
 }
 
-func describeRestore(incarnation api.Incarnation) string {
-	return fmt.Sprintf("realm %s to position %d (%s); %s", incarnation.Realm, incarnation.ParentPosition, incarnation.ParentTime.Format(time.RFC3339), restoreWarning)
-}
-
 func (r *restoration) restoreFromFile(ctx context.Context, realm, path string) (api.Incarnation, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return api.Incarnation{}, fmt.Errorf("%s is not a regular file; a backup is read twice, to check it and to send it", path)
@@ -103,24 +108,47 @@ func (r *restoration) restoreFromFile(ctx context.Context, realm, path string) (
 	if err == nil && summary.Realm != realm {
 		err = fmt.Errorf("%s is a backup of realm %q, but --endpoint is a node of realm %q", path, summary.Realm, realm)
 	}
-	planned := api.Incarnation{Realm: realm, ParentPosition: summary.Position, ParentTime: summary.Time}
-	if err != nil || r.isDryRun {
-		return planned, err
-	}
-	if err := requireConfirmation(r.command, "restore "+describeRestore(planned)+"; a realm that has mirrored later events will report a fork"); err != nil {
-		return planned, err
-	}
-	file, err := os.Open(path)
 	if err != nil {
-		return planned, err
+		return api.Incarnation{}, err
 	}
-	defer file.Close()
-	return r.uploadBackup(ctx, api.RestoreRequest{}, file)
+	uploadFile := func(request api.RestoreRequest) (api.Incarnation, error) {
+		file, err := os.Open(path)
+		if err != nil {
+			return api.Incarnation{}, err
+		}
+		defer file.Close()
+		return r.uploadBackup(ctx, request, file)
+	}
+	return r.confirmAndRestore(ctx, api.Incarnation{Realm: realm, ParentPosition: summary.Position, ParentTime: summary.Time}, uploadFile)
+}
+
+func (r *restoration) confirmAndRestore(ctx context.Context, source api.Incarnation, upload func(api.RestoreRequest) (api.Incarnation, error)) (api.Incarnation, error) {
+	// A plan waits for the realms that do not answer, and so does the restore.
+	if isConfirmed, _ := r.command.Flags().GetBool("yes"); r.isDryRun || !isConfirmed {
+		planned, err := r.planRestore(ctx, source, upload)
+		if err != nil || r.isDryRun {
+			return planned, err
+		}
+		if err := requireConfirmation(r.command, "restore "+describeRestore(planned)); err != nil {
+			return planned, err
+		}
+	}
+	return upload(api.RestoreRequest{})
+}
+
+// planRestore calls upload for a dry run. Nodes of format version 1 have none, and would restore source as it is.
+func (r *restoration) planRestore(ctx context.Context, source api.Incarnation, upload func(api.RestoreRequest) (api.Incarnation, error)) (api.Incarnation, error) {
+	status, err := r.target.Status(ctx)
+	if err != nil || status.MaxFormatVersion < int(format.V2) {
+		return source, err
+	}
+	return upload(api.RestoreRequest{DryRun: true})
 }
 
 func (r *restoration) uploadBackup(ctx context.Context, request api.RestoreRequest, input io.Reader) (api.Incarnation, error) {
 	reader := newProgressReader(r.command, "sent", input)
 	defer reader.progress.clear()
+	request.IgnoreCopies = r.ignoredCopies
 	return r.target.Restore(ctx, request, reader)
 }
 
@@ -138,40 +166,75 @@ func (r *restoration) restoreFromMirror(ctx context.Context, state api.RestoreTa
 	if api.CodeOf(err) == api.CodeUnauthenticated {
 		return fence, fmt.Errorf("%w; pass an admin's certificate for the realm of --from-mirror as --mirror-cert", err)
 	}
+	if err != nil {
+		return fence, err
+	}
+	planned, err := r.planMirrorRestore(ctx, source, fence)
 	if err != nil || r.isDryRun {
-		return fence, err
+		return planned, err
 	}
-	if err := requireConfirmation(r.command, "fence the mirror and restore "+describeRestore(fence)); err != nil {
-		return fence, err
-	}
-	if fence, err = source.FenceMirror(ctx, api.FenceRequest{Realm: state.Realm}); err != nil {
-		return fence, err
-	}
-	return fence, r.copyMirror(ctx, source, fence, state.StagedPosition)
+	return r.runMirrorRestore(ctx, source, planned, state.StagedPosition)
 }
 
-// copyMirror restores from the fenced mirror of source. After a broken
+// planMirrorRestore compares the mirror of source, which ends where fence says, with those of the other realms.
+func (r *restoration) planMirrorRestore(ctx context.Context, source *client.Client, fence api.Incarnation) (api.Incarnation, error) {
+	status, err := source.Status(ctx)
+	if err != nil {
+		return fence, err
+	}
+	r.ignoredCopies = append(r.ignoredCopies, status.Realm)
+	return r.planRestore(ctx, fence, func(request api.RestoreRequest) (api.Incarnation, error) {
+		return r.uploadMirror(ctx, source, api.BackupRequest{Realm: fence.Realm, After: fence.ParentPosition}, request)
+	})
+}
+
+func (r *restoration) runMirrorRestore(ctx context.Context, source api.Maintenance, planned api.Incarnation, staged api.Position) (api.Incarnation, error) {
+	selection := api.BackupRequest{Realm: planned.Realm, After: staged}
+	// A fence would conflict with a longer copy.
+	if planned.UsesArchive || slices.ContainsFunc(planned.Copies, func(found api.LogCopy) bool { return found.State == api.CopyUsed || found.State == api.CopyUnavailable }) {
+		if err := requireConfirmation(r.command, "restore "+describeRestore(planned)); err != nil {
+			return planned, err
+		}
+		return r.copyMirror(ctx, source, selection, api.RestoreRequest{})
+	}
+	if err := requireConfirmation(r.command, "fence the mirror and restore "+describeRestore(planned)); err != nil {
+		return planned, err
+	}
+	fence, err := source.FenceMirror(ctx, api.FenceRequest{Realm: planned.Realm})
+	if err == nil {
+		fence, err = r.copyMirror(ctx, source, selection, api.RestoreRequest{IncarnationID: fence.ID})
+	}
+	fence.Copies = planned.Copies
+	return fence, err
+}
+
+func (r *restoration) uploadMirror(ctx context.Context, source api.Maintenance, selection api.BackupRequest, request api.RestoreRequest) (incarnation api.Incarnation, err error) {
+	err = streamBackup(ctx, source, selection, func(input io.Reader) (err error) {
+		incarnation, err = r.uploadBackup(ctx, request, input)
+		return err
+	})
+	return incarnation, err
+}
+
+// copyMirror restores from the mirror of source. After a broken
 // connection it continues from what the target has staged.
-func (r *restoration) copyMirror(ctx context.Context, source api.Maintenance, fence api.Incarnation, staged api.Position) error {
+func (r *restoration) copyMirror(ctx context.Context, source api.Maintenance, selection api.BackupRequest, request api.RestoreRequest) (api.Incarnation, error) {
 	for progressTime := time.Now(); ; {
-		err := streamBackup(ctx, source, api.BackupRequest{Realm: fence.Realm, After: staged}, func(input io.Reader) error {
-			_, err := r.uploadBackup(ctx, api.RestoreRequest{IncarnationID: fence.ID}, input)
-			return err
-		})
+		incarnation, err := r.uploadMirror(ctx, source, selection, request)
 		if !api.IsTransient(err) && api.CodeOf(err) != api.CodeOutcomeUnknown || time.Since(progressTime) > maxRestoreStall {
-			return err
+			return incarnation, err
 		}
 		if notify.Sleep(ctx, restoreRetryDelay) != nil {
-			return err
+			return incarnation, err
 		}
 		state, stateErr := r.target.CheckRestoreTarget(ctx)
 		if stateErr != nil && !api.IsTransient(stateErr) {
-			return errors.Join(err, stateErr)
+			return incarnation, errors.Join(err, stateErr)
 		}
-		if stateErr == nil && state.StagedPosition != staged {
-			staged, progressTime = state.StagedPosition, time.Now()
+		if stateErr == nil && state.StagedPosition != selection.After {
+			selection.After, progressTime = state.StagedPosition, time.Now()
 		}
-		fmt.Fprintf(r.command.ErrOrStderr(), "%v; resuming after position %d\n", err, staged)
+		fmt.Fprintf(r.command.ErrOrStderr(), "%v; resuming after position %d\n", err, selection.After)
 	}
 }
 

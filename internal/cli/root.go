@@ -42,11 +42,11 @@ func newRootCommand() *cobra.Command {
 	})
 	root.PersistentFlags().Bool("json", false, "print JSON")
 	addClientFlags(root.PersistentFlags())
-	addHelpSection(root, "Events:", newAppendCommand(), newReadCommand(), newReplayCommand(), newStreamsCommand())
+	addHelpSection(root, "Events:", newAppendCommand(), newReadCommand(), newReplayCommand(), newConsumerGroupCommand(), newStreamsCommand())
 	addHelpSection(root, "Builds:", newJobCommand(), newWantCommand(), newRunCommand(), newPartitionCommand(),
 		newTaintCommand(), newBackfillCommand(), newWorkerCommand())
 	addHelpSection(root, "Realms:", rejectClientFlags(newServeCommand()), newInitCommand(), newStatusCommand(), newMemberCommand(),
-		newVerifyCommand(), newBackupCommand(), newRestoreCommand(), newForkCommand())
+		newVerifyCommand(), newBackupCommand(), newRestoreCommand(), newForkCommand(), newRetireCommand(), newDiscardedCommand())
 	addHelpSection(root, "Security:", rejectClientFlags(newCertCommand()), rejectClientFlags(newUserCommand()))
 	addHelpSection(root, "Development:", rejectClientFlags(newDevCommand()), newGreenhouseCommand(), newBenchCommand())
 	root.AddCommand(newVersionCommand())

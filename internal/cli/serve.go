@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
-	"github.com/kolvana/realmlog/internal/memory"
+	"github.com/kolvana/realmlog/internal/base/memory"
 	"github.com/kolvana/realmlog/internal/node"
+	"github.com/kolvana/realmlog/internal/store"
 )
 
 func newServeCommand() *cobra.Command {
@@ -25,7 +27,13 @@ func newServeCommand() *cobra.Command {
 			handler := slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
 			slog.SetDefault(slog.New(handler))
 			memory.SetHeapLimit()
-			return node.Run(command.Context(), config, options)
+			for {
+				err := node.Run(command.Context(), config, options)
+				if !errors.Is(err, store.ErrDiverged) || command.Context().Err() != nil {
+					return err
+				}
+				slog.Error("restarting to rebuild this node from its peers", "error", err)
+			}
 		},
 	}
 	flags := command.Flags()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 const nodeStatusTimeout = 3 * time.Second
@@ -31,7 +33,14 @@ type nodeStatus struct {
 	Term     uint64        `json:"term"`
 	Position api.Position  `json:"position"`
 	Release  string        `json:"release"`
-	Detail   string        `json:"detail,omitempty"`
+	// DiscardedAppends is as in api.Status.
+	DiscardedAppends uint64 `json:"discarded_appends,omitempty"`
+	// FormatVersion and MaxFormatVersion are as in api.Status; 0 if the node did not answer.
+	FormatVersion    int    `json:"format_version"`
+	MaxFormatVersion int    `json:"max_format_version"`
+	Detail           string `json:"detail,omitempty"`
+	// Storage has no Logs, which are the same on all nodes.
+	Storage api.StorageStatus `json:"storage,omitzero"`
 }
 
 const stateUnreachable api.NodeState = "unreachable"
@@ -100,14 +109,38 @@ func fetchNodeStatus(command *cobra.Command, member api.Member) (api.Status, err
 }
 
 func summarizeNode(member api.Member, status api.Status) nodeStatus {
-	return nodeStatus{
-		Member: member, State: status.State, Ready: status.Ready, Term: status.Term,
-		Position: status.Position, Release: status.Release, Detail: status.Detail,
+	node := nodeStatus{
+		Member: member, State: status.State, Ready: status.Ready, Term: status.Term, DiscardedAppends: status.DiscardedAppends,
+		Position: status.Position, Release: status.Release, Detail: cmp.Or(status.Detail, status.Clock.DescribeProblems()),
 	}
+	node.Storage = status.Storage
+	node.Storage.Logs = nil
+	if status.State != stateUnreachable {
+		node.FormatVersion, node.MaxFormatVersion = max(status.FormatVersion, int(format.V1)), max(status.MaxFormatVersion, int(format.V1))
+	}
+	return node
+}
+
+// describeFormat returns the realm's format version, and names the nodes that keep it from rising.
+func (s realmStatus) describeFormat() string {
+	var committed, highest int
+	for _, node := range s.Nodes {
+		committed, highest = max(committed, node.FormatVersion), max(highest, node.MaxFormatVersion)
+	}
+	var pending []string
+	for _, node := range s.Nodes {
+		if committed < highest && node.MaxFormatVersion < highest {
+			pending = append(pending, node.Name)
+		}
+	}
+	if len(pending) == 0 {
+		return fmt.Sprintf("format version %d", committed)
+	}
+	return fmt.Sprintf("format version %d\nformat version %d waits for an upgrade or an answer of %s", committed, highest, strings.Join(pending, ", "))
 }
 
 func (s realmStatus) writeTables(output io.Writer) {
-	fmt.Fprintf(output, "realm %s, leader %s\n\n", s.Realm, cmp.Or(s.Leader, "none"))
+	fmt.Fprintf(output, "realm %s, leader %s, %s\n\n", s.Realm, cmp.Or(s.Leader, "none"), s.describeFormat())
 	writeRow(output, "NODE", "ADDRESS", "ROLE", "STATE", "READY", "TERM", "POSITION", "RELEASE", "DETAIL")
 	for _, node := range s.Nodes {
 		if node.State == stateUnreachable {
@@ -116,8 +149,21 @@ func (s realmStatus) writeTables(output io.Writer) {
 			writeRow(output, node.Name, node.GRPCAddress, formatRole(node.Member), node.State, node.Ready, node.Term, node.Position, node.Release, node.Detail)
 		}
 	}
+	s.writeDiscardedAppends(output)
+	writeHealth(output, s.Mirrors)
+	s.writePlacement(output)
 	writeLinks(output, s.Links)
+	s.writeLinkAlarms(output)
 	writeMirrors(output, s.Mirrors, s.Links)
+	s.writeStorage(output)
+}
+
+func (s realmStatus) writeDiscardedAppends(output io.Writer) {
+	for _, node := range s.Nodes {
+		if node.DiscardedAppends > 0 {
+			fmt.Fprintf(output, "\nALARM: the log lacks appends that %s may have acknowledged (%d); run `realmlog discarded list` on that node\n", node.Name, node.DiscardedAppends)
+		}
+	}
 }
 
 func writeLinks(output io.Writer, links []api.LinkStatus) {
@@ -131,6 +177,17 @@ func writeLinks(output io.Writer, links []api.LinkStatus) {
 	}
 }
 
+func (s realmStatus) writeLinkAlarms(output io.Writer) {
+	for _, link := range s.Links {
+		if link.RejectsHistory {
+			fmt.Fprintf(output, "FORK: %[1]s rejects this history of %[2]s; see `realmlog status` at %[1]s, and run `realmlog fork resolve %[2]s` there\n", link.Realm, s.Realm)
+		}
+		if link.ExceedsExports {
+			fmt.Fprintf(output, "EXPORTS: %s gets the whole log of %s until all nodes of both realms are upgraded\n", link.Realm, s.Realm)
+		}
+	}
+}
+
 func writeMirrors(output io.Writer, mirrors []api.MirrorStatus, links []api.LinkStatus) {
 	if len(mirrors) > 0 {
 		fmt.Fprintln(output)
@@ -139,6 +196,11 @@ func writeMirrors(output io.Writer, mirrors []api.MirrorStatus, links []api.Link
 	for _, mirror := range mirrors {
 		backlog, drainTime := formatMirrorBacklog(mirror, links)
 		writeRow(output, mirror.Realm, formatLastContact(mirror.LastContact), mirror.Position, backlog, int64(mirror.EventsPerSecond), drainTime, mirror.Fork)
+	}
+	for _, mirror := range mirrors {
+		if mirror.Filtered {
+			fmt.Fprintf(output, "the mirror of %s has only the streams that are exported to this realm\n", mirror.Realm)
+		}
 	}
 }
 
@@ -152,6 +214,8 @@ func formatMirrorBacklog(mirror api.MirrorStatus, links []api.LinkStatus) (backl
 	switch {
 	case isOriginConnected(mirror, links):
 		return fmt.Sprint(knownCount), formatDrainTime(knownCount, drainSeconds)
+	case mirror.Retired:
+		return "retired", ""
 	case knownCount > 0:
 		return fmt.Sprint(">=", knownCount), "unknown"
 	default:

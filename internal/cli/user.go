@@ -14,7 +14,7 @@ import (
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/auth/login"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
 // maxPasswordInputBytes exceeds the longest password that bcrypt accepts.

@@ -13,14 +13,18 @@ import (
 )
 
 func newVerifyCommand() *cobra.Command {
-	var backupPath string
+	var backupPath, archiveURL string
 	command := &cobra.Command{
 		Use:   "verify",
-		Short: "Check and repair every block and index of a realm's nodes, or check a backup file",
+		Short: "Check and repair every block and index of a realm's nodes, or check a backup file or an archive",
 		Long: "Verify makes each node, one after another, recompute the chain hashes of all its logs, repair damaged\n" +
-			"blocks from its peers, rebuild damaged indexes, and compare its hashes with those of the other nodes.",
+			"blocks from its peers, rebuild damaged indexes, and compare its hashes with those of the other nodes.\n" +
+			"The leader also reads up to 256 archived segments of each log.",
 		Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("archive") {
+				return verifyArchive(command, archiveURL)
+			}
 			if !command.Flags().Changed("backup") {
 				return withClient(command, "", func(_ context.Context, store *client.Client) error { return verifyRealm(command, store) })
 			}
@@ -32,6 +36,8 @@ func newVerifyCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&backupPath, "backup", "", "check this backup `file` instead of a realm")
+	command.Flags().StringVar(&archiveURL, "archive", "", "read all of the archive at this `URL` instead of a realm")
+	command.MarkFlagsMutuallyExclusive("backup", "archive")
 	return command
 }
 

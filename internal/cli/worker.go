@@ -23,13 +23,13 @@ const maxWorkerCores = 2
 var workerListing = listing[api.Worker]{
 	plural:  "workers",
 	filters: []string{"state"},
-	columns: []any{"NAME", "REALM", "STATE", "RUNS", "SLOTS", "LABELS", "REGISTERED"},
+	columns: []any{"NAME", "REALM", "STATE", "RUNS", "SLOTS", "LABELS", "REGISTERED", "QUARANTINE"},
 	formatRow: func(item api.Worker) []any {
 		var runCount any = ""
 		if item.LiveRunCount != nil {
 			runCount = *item.LiveRunCount
 		}
-		return []any{item.Name, item.Realm, item.State, runCount, item.Slots, strings.Join(item.Labels, ","), formatTime(item.RegisteredAt)}
+		return []any{item.Name, item.Realm, item.State, runCount, item.Slots, strings.Join(item.Labels, ","), formatTime(item.RegisteredAt), item.QuarantineReason}
 	},
 	fetchPage: func(ctx context.Context, builds api.Builds, request api.BuildListRequest) ([]api.Worker, string, error) {
 		list, err := builds.ListWorkers(ctx, request)
@@ -46,18 +46,18 @@ func newWorkerCommand() *cobra.Command {
 		Args:    rejectArguments,
 		RunE:    func(command *cobra.Command, _ []string) error { return runWorker(command, config) },
 	}
-	hostName, _ := os.Hostname()
 	flags := command.Flags()
-	flags.StringVar(&config.Name, "name", hostName, "name that is unique in the realm")
+	flags.StringVar(&config.Name, "name", "", "name that is unique in the realm (default: the host name, with a suffix if another worker has it too)")
 	flags.IntVar(&config.Slots, "slots", runtime.NumCPU(), "count of jobs to run at once")
 	flags.StringSliceVar(&config.Labels, "label", nil, "label that a job can require; repeatable")
 	flags.StringSliceVar(&config.PassEnvironment, "pass-env", nil, "`name` of an environment variable that jobs inherit; repeatable")
 	flags.StringVar(&config.WorkDirectory, "work-dir", "", "`directory` for the files of live runs (default: the temporary directory)")
 	flags.StringVar(&config.OutputDirectory, "output-dir", "", "`directory` that keeps outputs above 16 MiB (default: outputs in --work-dir, else in ~/.local/state/realmlog)")
+	flags.StringVar(&config.HTTPEndpoint, "http-endpoint", "", "`URL` at which jobs reach the HTTP API (default: that of a serving node)")
 	flags.String("job-cert", os.Getenv("REALMLOG_JOB_CERT"), "client certificate `file` with which jobs reach the store; its key has the extension .key ($REALMLOG_JOB_CERT)")
 	command.AddCommand(workerListing.newCommand(),
 		newWorkerDrainCommand("drain", "Give a worker no new runs; its live runs continue", false),
-		newWorkerDrainCommand("resume", "Give a drained worker runs again", true))
+		newWorkerDrainCommand("resume", "Give a drained or quarantined worker runs again", true))
 	return command
 }
 
@@ -74,7 +74,14 @@ func runWorker(command *cobra.Command, config worker.Config) error {
 	}
 	defer store.Close()
 	config.Store, config.Endpoint = store, strings.Join(endpoints, ",")
-	config.OutputDirectory = cmp.Or(config.OutputDirectory, selectOutputDirectory(config.WorkDirectory))
+	config.Builds = store
+	if readLogin(command).CA != "" {
+		config.HTTPScheme = "https"
+	}
+	config.StateDirectory = selectStateDirectory(config.WorkDirectory)
+	if config.OutputDirectory == "" && config.StateDirectory != "" {
+		config.OutputDirectory = filepath.Join(config.StateDirectory, "outputs")
+	}
 	jobCertificate, _ := command.Flags().GetString("job-cert")
 	loginVariables, err := exportJobLogin(readLogin(command), jobCertificate)
 	if err != nil {
@@ -84,13 +91,13 @@ func runWorker(command *cobra.Command, config worker.Config) error {
 	return worker.Run(command.Context(), config)
 }
 
-// selectOutputDirectory never selects the temporary directory, because outputs are permanent.
-func selectOutputDirectory(workDirectory string) string {
+// selectStateDirectory never selects the temporary directory, because outputs are permanent.
+func selectStateDirectory(workDirectory string) string {
 	home, err := os.UserHomeDir()
 	if workDirectory == "" && err != nil {
 		return ""
 	}
-	return filepath.Join(cmp.Or(workDirectory, filepath.Join(home, ".local", "state", "realmlog")), "outputs")
+	return cmp.Or(workDirectory, filepath.Join(home, ".local", "state", "realmlog"))
 }
 
 func newWorkerDrainCommand(verb, summary string, resumes bool) *cobra.Command {

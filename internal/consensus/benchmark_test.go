@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 const benchmarkCommandBytes = 330
@@ -27,7 +27,7 @@ func measureCPUTime(b *testing.B) time.Duration {
 func benchmarkRoles(b *testing.B, propose func(*testing.B, *testNode)) {
 	for _, role := range []string{"leader", "follower"} {
 		b.Run(role, func(b *testing.B) {
-			realm := foundTestRealm(b, 5, func(config *consensus.Config) { config.FS, config.Directory = &vfs.OS{}, b.TempDir() })
+			realm := bootstrapTestRealm(b, 5, func(config *consensus.Config) { config.FS, config.Directory = &vfs.OS{}, b.TempDir() })
 			node := realm.waitForLeader(b)
 			if role == "follower" {
 				node = realm.excludeNode(node)[0]
@@ -49,7 +49,8 @@ func BenchmarkThroughput(b *testing.B) {
 		slots := make(chan struct{}, inFlightCount)
 		shared := &proposal{command: make([]byte, benchmarkCommandBytes), done: func(error) { <-slots }}
 		for index := range b.N + inFlightCount {
-			if slots <- (struct{}{}); index < b.N {
+			slots <- (struct{}{})
+			if index < b.N {
 				node.Propose(shared)
 			}
 		}
@@ -81,7 +82,7 @@ func BenchmarkLatencyAtSiteRate(b *testing.B) {
 }
 
 func BenchmarkIdleSecond(b *testing.B) {
-	realm := foundTestRealm(b, 5, nil)
+	realm := bootstrapTestRealm(b, 5, nil)
 	startCPU := measureCPUTime(b)
 	for b.Loop() {
 		time.Sleep(time.Second)

@@ -15,13 +15,15 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/memory"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/consensus/disk"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
-	"github.com/kolvana/realmlog/internal/storage/wal"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/wal"
 	"github.com/kolvana/realmlog/internal/transport"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 type (
@@ -37,10 +39,11 @@ type (
 
 // StateMachine is the replicated state. Its methods are called one at a time and
 // may block. An error ends the node, except that Checkpoint, its sync function
-// and Install are retried after syscall.ENOSPC.
+// and Install are retried after syscall.ENOSPC. If it is also a core.Deleter, Apply
+// may return core.ErrSuperseded, and Restore core.ErrInstallIncomplete.
 type StateMachine interface {
 	// Restore is called by Open with the manifest of the last checkpoint, or nil
-	// for the initial state. It returns codec.ErrCorrupt if the local files cannot
+	// for the initial state. It returns bincodec.ErrCorrupt if the local files cannot
 	// reach that checkpoint. Restore(nil) and Install then follow.
 	Restore(manifest []byte) error
 	// Apply applies committed entries in order.
@@ -63,19 +66,27 @@ type Config struct {
 	Directory string
 	Realm     string
 	Node      string
-	// Members includes Node. It is the membership that Found founds, and how an empty node finds its peers.
+	// Members includes Node. It is the membership that Bootstrap bootstraps, and how an empty node finds its peers.
 	Members []api.Member
 	Network transport.Network
 	Machine StateMachine
+	// CheckState, if set, is called between two calls of Machine, before the node starts to serve. An error ends the node.
+	CheckState func(context.Context) error
+	// KeepDropped, if set, preserves what is about to be removed from the WAL without a commit.
+	KeepDropped func(wire.Dropped)
 	// Now is the wall clock; nil selects time.Now.
 	Now func() time.Time
 	// Logger is nil for slog.Default.
 	Logger *slog.Logger
 
 	// These fields are described in core.Config. Zero selects the default.
+	Formats           format.Range
 	GracePeriod       time.Duration
+	ClockStepDelay    time.Duration
+	HasLinks          bool
 	CheckpointBytes   int64
 	CheckpointEntries int
+	Memory            memory.Budget
 
 	WAL wal.Options
 }
@@ -106,6 +117,7 @@ func Load(config Config, random *rand.Rand) (*core.Core, *disk.Disk, error) {
 	logger := cmp.Or(config.Logger, slog.Default())
 	storage, stored, err := disk.Open(disk.Options{
 		FS: config.FS, Directory: config.Directory, Realm: config.Realm, Node: config.Node, Logger: logger, WAL: config.WAL,
+		KeepDropped: config.KeepDropped,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -115,16 +127,22 @@ func Load(config Config, random *rand.Rand) (*core.Core, *disk.Disk, error) {
 		manifest = stored.Checkpoint.Manifest
 	}
 	err = config.Machine.Restore(manifest)
-	machineLost := manifest != nil && errors.Is(err, codec.ErrCorrupt)
+	machineLost := manifest != nil && errors.Is(err, bincodec.ErrCorrupt)
 	if machineLost {
 		logger.Error("the store cannot reach its checkpoint; this node votes once it has fetched it from its peers", "error", err)
+	}
+	isInstallIncomplete := errors.Is(err, core.ErrInstallIncomplete)
+	if machineLost || isInstallIncomplete {
 		err = config.Machine.Restore(nil)
 	}
+	deleter, _ := config.Machine.(core.Deleter)
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("restore the last checkpoint: %w", err), storage.Close())
 	}
 	return core.New(core.Config{
-		Node: config.Node, Members: config.Members, Random: random, Logger: logger,
-		GracePeriod: config.GracePeriod, CheckpointBytes: config.CheckpointBytes, CheckpointEntries: config.CheckpointEntries,
+		Formats: config.Formats, Node: config.Node, Members: config.Members, Random: random, Logger: logger,
+		GracePeriod: config.GracePeriod, ClockStepDelay: config.ClockStepDelay, HasLinks: config.HasLinks,
+		CheckpointBytes: config.CheckpointBytes, CheckpointEntries: config.CheckpointEntries, Memory: config.Memory,
+		Deleter: deleter, IsInstallIncomplete: isInstallIncomplete,
 	}, stored, machineLost), storage, nil
 }

@@ -5,17 +5,16 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/consensus/disk"
 	"github.com/kolvana/realmlog/internal/consensus/mesh"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
-	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // timerSlack is how much too early the timer may stay set, so that most steps do not reset it.
@@ -25,7 +24,7 @@ const timerSlack = 20 * time.Millisecond
 //
 // There is no event loop, because waking a thread costs more than a step.
 // Whichever goroutine has an input takes the mutex and steps the Core. Then it
-// writes the small messages and starts the WAL write, neither of which waits.
+// writes the small messages, which does not wait.
 // Work that can block goes to other goroutines: one per peer connection, one for
 // the WAL and one for the state machine. So heartbeats never wait for a disk or a socket.
 type Node struct {
@@ -35,12 +34,8 @@ type Node struct {
 	started time.Time
 	changed notify.Broadcaster
 
-	// asyncWriter is nil unless the system has io_uring.
-	asyncWriter atomic.Pointer[vfs.AsyncWriter]
-	// startedWrites counts a record from takeWrite until it is finished or in blockingWrites.
-	startedWrites sync.WaitGroup
-	// blockingWrites is never full, because the Core has one record in flight.
-	blockingWrites chan *wire.Record
+	// writes is never full, because the Core has one record in flight.
+	writes chan *wire.Record
 
 	taskSignal, maintenanceSignal chan struct{}
 	failure                       chan error
@@ -67,7 +62,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, core: protocol, disk: storage, started: time.Now(), timer: time.NewTimer(0),
-		blockingWrites: make(chan *wire.Record, 1), taskSignal: make(chan struct{}, 1), maintenanceSignal: make(chan struct{}, 1),
+		writes: make(chan *wire.Record, 1), taskSignal: make(chan struct{}, 1), maintenanceSignal: make(chan struct{}, 1),
 		failure: make(chan error, 1), cancelInstall: func() {},
 	}
 	n.mesh = mesh.New(mesh.Config{
@@ -91,14 +86,13 @@ func (n *Node) Run(ctx context.Context) error {
 			return nil
 		})
 	}
-	closeWriter := n.enableAsyncWrites()
 	n.mesh.Start()
 	defer n.mesh.Close()
 	startWorker(n.runTimer)
 	startWorker(n.runWriter)
 	startWorker(n.runMaintenance)
 	startWorker(func(ctx context.Context) error { return n.runMachine(ctx, startWorker) })
-	return errors.Join(group.Wait(), closeWriter(), n.disk.Close())
+	return errors.Join(group.Wait(), n.disk.Close())
 }
 
 // runTimer also ends all pending requests at shutdown, even if another worker is blocked.
@@ -151,7 +145,7 @@ func (n *Node) flushAndUnlock() {
 		n.mesh.Send(envelope.To, envelope.Address, envelope.Message)
 	}
 	clear(output.Messages)
-	record := n.takeWrite()
+	record := n.core.TakeWrite()
 	if output.HasTask {
 		notify.Signal(n.taskSignal)
 	}
@@ -171,7 +165,7 @@ func (n *Node) flushAndUnlock() {
 		n.mesh.Flush()
 	}
 	if record != nil {
-		n.startWrite(record)
+		n.writes <- record
 	}
 	if output.StatusChanged {
 		n.changed.Broadcast()
@@ -201,9 +195,23 @@ func (n *Node) Status() Status {
 // Changed returns a channel that is closed at the next change of Status, other than of its indexes and latencies.
 func (n *Node) Changed() <-chan struct{} { return n.changed.Changed() }
 
-// Now returns the median of the members' wall clocks.
+// Now returns the realm clock.
 func (n *Node) Now() time.Time {
 	n.lockForRequest(n.lockCore)
 	defer n.mutex.Unlock()
 	return n.core.Now()
+}
+
+// ClockStatus describes the realm clock, without CommitTimeOffset.
+func (n *Node) ClockStatus() api.ClockStatus {
+	n.lockForRequest(n.lockCore)
+	defer n.mutex.Unlock()
+	return n.core.ClockStatus()
+}
+
+// ObserveLinkedClock records the current reading of a linked realm's clock.
+func (n *Node) ObserveLinkedClock(realm string, reading time.Time) {
+	n.lockForRequest(n.lockCore)
+	defer n.mutex.Unlock()
+	n.core.ObserveLinkedClock(realm, reading)
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/consensus/core"
-	"github.com/kolvana/realmlog/internal/storage/wal"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/log/wal"
 )
 
 func useSmallLog(config *consensus.Config) {
@@ -25,7 +25,7 @@ func useSmallLog(config *consensus.Config) {
 func TestEveryNodeProposesAndAppliesTheSameOrder(t *testing.T) {
 	for _, nodeCount := range []int{1, 2, 3, 5} {
 		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
-			realm := foundTestRealm(t, nodeCount, nil)
+			realm := bootstrapTestRealm(t, nodeCount, nil)
 			var acknowledgedCount, unknownCount atomic.Uint64
 			var writers sync.WaitGroup
 			for index := range 4 * nodeCount {
@@ -49,24 +49,24 @@ func TestEveryNodeProposesAndAppliesTheSameOrder(t *testing.T) {
 	}
 }
 
-func TestUnfoundedNodeRefusesRequests(t *testing.T) {
+func TestUninitializedNodeRefusesRequests(t *testing.T) {
 	realm := newTestRealm(t, 1, nil)
 	realm.start(t)
 	require.Equal(t, api.CodeUnavailable, api.CodeOf(realm[0].propose([]byte("a"))))
 	require.ErrorContains(t, realm[0].ReadBarrier(t.Context()), "realmlog init")
-	require.NoError(t, realm[0].Found(t.Context(), nil))
-	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(realm[0].Found(t.Context(), nil)))
+	require.NoError(t, realm[0].Bootstrap(t.Context(), nil))
+	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(realm[0].Bootstrap(t.Context(), nil)))
 }
 
-func TestEveryFounderInstallsTheInitialSnapshot(t *testing.T) {
+func TestEveryInitialMemberInstallsTheInitialSnapshot(t *testing.T) {
 	realm := newTestRealm(t, 3, nil)
 	realm.start(t)
-	require.NoError(t, realm[1].Found(t.Context(), binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 70), 9)))
+	require.NoError(t, realm[1].Bootstrap(t.Context(), binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 70), 9)))
 	require.Equal(t, digest{count: 70, hash: 9}, realm.requireEqualDigests(t))
 }
 
 func TestLargestCommandCommitsAndLargerIsRefused(t *testing.T) {
-	realm := foundTestRealm(t, 3, nil)
+	realm := bootstrapTestRealm(t, 3, nil)
 	follower := realm.excludeNode(realm.waitForLeader(t))[0]
 	require.Equal(t, api.CodeTooLarge, api.CodeOf(follower.propose(make([]byte, core.MaxCommandBytes+1))))
 	require.Zero(t, realm.requireEqualDigests(t).count)
@@ -75,7 +75,7 @@ func TestLargestCommandCommitsAndLargerIsRefused(t *testing.T) {
 }
 
 func TestRestartOfAllNodesKeepsTheState(t *testing.T) {
-	realm := foundTestRealm(t, 3, useSmallLog)
+	realm := bootstrapTestRealm(t, 3, useSmallLog)
 	for index := range 100 {
 		realm[index%3].commit(t, make([]byte, 10*index))
 	}
@@ -92,7 +92,7 @@ func TestRestartOfAllNodesKeepsTheState(t *testing.T) {
 }
 
 func TestEmptyNodeInstallsASnapshot(t *testing.T) {
-	realm := foundTestRealm(t, 3, useSmallLog)
+	realm := bootstrapTestRealm(t, 3, useSmallLog)
 	realm[2].stop()
 	for range 100 {
 		realm[0].commit(t, []byte("a"))
@@ -106,7 +106,7 @@ func TestEmptyNodeInstallsASnapshot(t *testing.T) {
 }
 
 func TestLeadershipIsTransferred(t *testing.T) {
-	realm := foundTestRealm(t, 3, nil)
+	realm := bootstrapTestRealm(t, 3, nil)
 	leader := realm.waitForLeader(t)
 	waitUntil(t, "the leader becomes a follower", func() bool {
 		return leader.TransferLeadership(t.Context()) == nil && leader.Status().State == api.StateFollower
@@ -116,14 +116,14 @@ func TestLeadershipIsTransferred(t *testing.T) {
 
 func TestLeaderIsReplacedThroughALearner(t *testing.T) {
 	all := newTestRealm(t, 4, nil)
-	founders, added := all[:3], all[3]
-	for _, node := range founders {
+	initialMembers, added := all[:3], all[3]
+	for _, node := range initialMembers {
 		node.config.Members = node.config.Members[:3]
 	}
-	founders.start(t)
-	require.NoError(t, founders[0].Found(t.Context(), nil))
-	leader := founders.waitForLeader(t)
-	follower, member := founders.excludeNode(leader)[0], added.config.Members[3]
+	initialMembers.start(t)
+	require.NoError(t, initialMembers[0].Bootstrap(t.Context(), nil))
+	leader := initialMembers.waitForLeader(t)
+	follower, member := initialMembers.excludeNode(leader)[0], added.config.Members[3]
 
 	require.Equal(t, api.CodeInvalidArgument, api.CodeOf(follower.AddLearner(t.Context(), api.Member{Name: "a", PeerAddress: "host"})))
 	require.Equal(t, api.CodeNotFound, api.CodeOf(follower.RemoveMember(t.Context(), member.Name)))
@@ -142,7 +142,7 @@ func TestLeaderIsReplacedThroughALearner(t *testing.T) {
 }
 
 func TestFailedSyncEndsTheNodeWithoutAcknowledging(t *testing.T) {
-	node := foundTestRealm(t, 1, nil)[0]
+	node := bootstrapTestRealm(t, 1, nil)[0]
 	var syncCount atomic.Int64
 	node.commit(t, []byte("a"))
 	node.config.FS.(*vfs.Memory).SetHook(func(operation vfs.Operation, _ string) error {
@@ -159,7 +159,7 @@ func TestFailedSyncEndsTheNodeWithoutAcknowledging(t *testing.T) {
 }
 
 func TestFullDiskRefusesAppendsServesReadsAndRecovers(t *testing.T) {
-	node := foundTestRealm(t, 1, useSmallLog)[0]
+	node := bootstrapTestRealm(t, 1, useSmallLog)[0]
 	memory := node.config.FS.(*vfs.Memory)
 	memory.SetCapacity(memory.UsedBytes())
 	node.Propose(&proposal{command: make([]byte, 64<<10), done: func(error) {}})
@@ -183,7 +183,7 @@ func TestOpenRefusesInvalidMembers(t *testing.T) {
 }
 
 func TestRealmOnRealDisksKeepsCommandsOfEverySizeAcrossARestart(t *testing.T) {
-	realm := foundTestRealm(t, 3, func(config *consensus.Config) { config.FS, config.Directory = &vfs.OS{}, t.TempDir() })
+	realm := bootstrapTestRealm(t, 3, func(config *consensus.Config) { config.FS, config.Directory = &vfs.OS{}, t.TempDir() })
 	for _, size := range []int{1, 100_000, 100_000, 100_000, 2, 2 << 20, 3, 4} {
 		realm[size%3].commit(t, make([]byte, size))
 	}
@@ -197,7 +197,7 @@ func TestRealmOnRealDisksKeepsCommandsOfEverySizeAcrossARestart(t *testing.T) {
 }
 
 func TestFollowersApplyTheEndOfABurstWithoutARequest(t *testing.T) {
-	realm := foundTestRealm(t, 3, nil)
+	realm := bootstrapTestRealm(t, 3, nil)
 	leader := realm.waitForLeader(t)
 	for index := range 20 {
 		leader.commit(t, []byte{byte(index)})

@@ -14,9 +14,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/transport"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // digest is the count and the chained hash of the applied commands.
@@ -36,7 +36,8 @@ func (m *digestMachine) readDigest() digest {
 }
 
 func (m *digestMachine) Restore(manifest []byte) error {
-	if m.state = (digest{}); manifest != nil {
+	m.state = (digest{})
+	if manifest != nil {
 		m.state = digest{count: binary.BigEndian.Uint64(manifest), hash: binary.BigEndian.Uint64(manifest[8:])}
 	}
 	return nil
@@ -51,7 +52,7 @@ func (m *digestMachine) Apply(entries []consensus.Entry) error {
 		m.mutex.Unlock()
 		for _, applied := range entry.Proposals {
 			if applied != nil {
-				applied.(*proposal).done(nil)
+				applied.(interface{ acknowledge() }).acknowledge()
 			}
 		}
 	}
@@ -78,6 +79,7 @@ type proposal struct {
 }
 
 func (p *proposal) Command() []byte { return p.command }
+func (p *proposal) acknowledge()    { p.done(nil) }
 func (p *proposal) Fail(err error)  { p.done(err) }
 
 // testNode is a Node on a loopback port that stays reserved across restarts.
@@ -115,10 +117,10 @@ func newTestRealm(t testing.TB, nodeCount int, configure func(*consensus.Config)
 	return realm
 }
 
-func foundTestRealm(t testing.TB, nodeCount int, configure func(*consensus.Config)) testRealm {
+func bootstrapTestRealm(t testing.TB, nodeCount int, configure func(*consensus.Config)) testRealm {
 	realm := newTestRealm(t, nodeCount, configure)
 	realm.start(t)
-	require.NoError(t, realm[nodeCount-1].Found(t.Context(), nil))
+	require.NoError(t, realm[nodeCount-1].Bootstrap(t.Context(), nil))
 	realm.waitForLeader(t)
 	return realm
 }

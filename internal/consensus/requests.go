@@ -8,6 +8,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/event"
 )
 
 const (
@@ -29,11 +30,12 @@ func (n *Node) Propose(proposals ...Proposal) {
 	}
 }
 
-// CheckAdmission returns api.CodeOverloaded if Propose would now. It lets a server refuse a request before decoding it.
+// CheckAdmission returns api.CodeOverloaded if Propose would now, at event.PriorityNormal.
+// It lets a server refuse a request before decoding it.
 func (n *Node) CheckAdmission() error {
 	n.lockForRequest(n.mutex.Lock)
 	defer n.mutex.Unlock()
-	if refusal := n.core.CheckAdmission(); refusal != nil {
+	if refusal := n.core.CheckAdmission(event.PriorityNormal); refusal != nil {
 		return new(*refusal)
 	}
 	return nil
@@ -44,14 +46,14 @@ func (n *Node) ReadBarrier(ctx context.Context) error {
 	return n.awaitFuture(ctx, api.CodeUnavailable, n.core.ReadBarrier)
 }
 
-// Found founds the realm, whose configured members must all be reachable and
+// Bootstrap bootstraps the realm, whose configured members must all be reachable and
 // empty. The parameter manifest is nil, or a snapshot that every member installs
-// as its initial state. A founded realm is api.CodeFailedPrecondition.
-func (n *Node) Found(ctx context.Context, manifest []byte) error {
-	if err := n.awaitFuture(ctx, api.CodeOutcomeUnknown, func() *core.Future { return n.core.Found(manifest) }); err != nil {
+// as its initial state. A bootstrapped realm is api.CodeFailedPrecondition.
+func (n *Node) Bootstrap(ctx context.Context, manifest []byte) error {
+	if err := n.awaitFuture(ctx, api.CodeOutcomeUnknown, func() *core.Future { return n.core.Bootstrap(manifest) }); err != nil {
 		return err
 	}
-	// The realm is founded even if it is slow to become ready.
+	// The realm is bootstrapped even if it is slow to become ready.
 	_ = n.waitForStatus(ctx, firstElectionTimeout, func(status Status) bool { return status.Confirmed })
 	return nil
 }
@@ -88,7 +90,8 @@ func (n *Node) changeMembership(ctx context.Context, operation wire.Operation, m
 // leads. It does nothing on a follower, or on a leader without such a peer.
 func (n *Node) TransferLeadership(ctx context.Context) error {
 	var started bool
-	if n.step(func() { started = n.core.TransferLeadership() }); !started {
+	n.step(func() { started = n.core.TransferLeadership() })
+	if !started {
 		return nil
 	}
 	hasSuccessor := func(status Status) bool { return status.Leader != "" && status.Leader != n.config.Node }

@@ -9,13 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/transport"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
-// foundNodeWithoutListener returns a realm of one node. A pending Accept would stop virtual time.
-func foundNodeWithoutListener(t *testing.T) *testNode {
+// bootstrapNodeWithoutListener returns a realm of one node. A pending Accept would stop virtual time.
+func bootstrapNodeWithoutListener(t *testing.T) *testNode {
 	node := newTestRealm(t, 1, nil)[0]
 	node.machine = &digestMachine{}
 	node.config.Machine = node.machine
@@ -26,13 +26,13 @@ func foundNodeWithoutListener(t *testing.T) *testNode {
 	runResult := make(chan error)
 	go func() { runResult <- node.Run(t.Context()) }()
 	t.Cleanup(func() { require.NoError(t, <-runResult) })
-	require.NoError(t, node.Found(t.Context(), nil))
+	require.NoError(t, node.Bootstrap(t.Context(), nil))
 	return node
 }
 
 func TestStalledDiskCommitsOnlyProposalsWithAnUnknownOutcome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := foundNodeWithoutListener(t)
+		node := bootstrapNodeWithoutListener(t)
 		node.commit(t, []byte("before"))
 		stallEnded := make(chan struct{})
 		node.config.FS.(*vfs.Memory).SetHook(func(operation vfs.Operation, _ string) error {

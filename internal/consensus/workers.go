@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/consensus/core"
-	"github.com/kolvana/realmlog/internal/notify"
 )
 
 // diskFullRetryInterval separates attempts to write to a full disk.
@@ -38,9 +38,14 @@ func (n *Node) runMachine(ctx context.Context, startWorker func(func(context.Con
 				break
 			}
 			err := n.runTask(taskContext, task, startWorker)
+			if err == nil && task.ConfirmsBoot && n.config.CheckState != nil {
+				err = n.config.CheckState(ctx)
+			}
 			switch {
 			case err == nil:
 				finishPrevious = n.core.FinishTask
+			case errors.Is(err, core.ErrSuperseded):
+				finishPrevious = n.core.AbortApply
 			case task.Kind == core.TaskInstall && ctx.Err() == nil && (taskContext.Err() != nil || isDiskFull(err)):
 				_ = notify.Sleep(taskContext, diskFullRetryInterval) // A canceled install is replaced at once.
 				finishPrevious = n.core.AbortInstall
@@ -68,6 +73,7 @@ func (n *Node) runTask(ctx context.Context, task core.Task, startWorker func(fun
 	switch machine := n.config.Machine; task.Kind {
 	case core.TaskApply:
 		if len(task.Entries) > 0 {
+			n.disk.RecordApplied(task.RealmID, task.LastEntry)
 			return machine.Apply(task.Entries)
 		}
 	case core.TaskCheckpoint:
@@ -95,4 +101,14 @@ func (n *Node) endCheckpoint(manifest []byte, err error) error {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
 	return nil
+}
+
+// CheckFiles returns vfs.ErrReplaced if a file of the WAL was deleted or replaced. Call it periodically.
+func (n *Node) CheckFiles() error {
+	isTouched, err := n.disk.CheckFiles()
+	if isTouched {
+		// A write verifies the content and resets the change time, so a chown does not affect the next boot.
+		n.step(n.core.RequestWrite)
+	}
+	return err
 }

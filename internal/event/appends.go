@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 )
 
 // EncodeAppends appends to buffer the encoding of an append request, as used
@@ -13,14 +13,14 @@ import (
 func EncodeAppends(buffer []byte, appends []api.StreamAppend) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(appends)))
 	for _, part := range appends {
-		buffer = codec.AppendBytes(buffer, part.Stream)
+		buffer = bincodec.AppendBytes(buffer, part.Stream)
 		buffer = binary.AppendVarint(buffer, int64(part.ExpectedVersion))
 		buffer = binary.AppendUvarint(buffer, uint64(len(part.Events)))
 		for index := range part.Events {
 			event := &part.Events[index]
-			buffer = codec.AppendBytes(codec.AppendBytes(buffer, event.ID), event.Type)
-			buffer = codec.AppendBytes(codec.AppendBytes(buffer, event.Data), event.Metadata)
-			buffer = codec.AppendBool(codec.AppendBool(buffer, event.Binary), event.Seal)
+			buffer = bincodec.AppendBytes(bincodec.AppendBytes(buffer, event.ID), event.Type)
+			buffer = bincodec.AppendBytes(bincodec.AppendBytes(buffer, event.Data), event.Metadata)
+			buffer = bincodec.AppendBool(bincodec.AppendBool(buffer, event.Binary), event.Seal)
 		}
 	}
 	return buffer
@@ -30,7 +30,7 @@ func EncodeAppends(buffer []byte, appends []api.StreamAppend) []byte {
 // which may be nil. The strings and byte slices of the result alias data, so
 // data must never be modified, and a string kept for long must be cloned.
 func DecodeAppends(data []byte, scratch []api.StreamAppend) ([]api.StreamAppend, error) {
-	reader := codec.NewReader(data)
+	reader := bincodec.NewReader(data)
 	appends := readSlice(reader, scratch)
 	for partIndex := range appends {
 		part := &appends[partIndex]
@@ -48,7 +48,7 @@ func DecodeAppends(data []byte, scratch []api.StreamAppend) ([]api.StreamAppend,
 }
 
 // readSlice reads an item count and resizes scratch to it.
-func readSlice[T any](reader *codec.Reader, scratch []T) []T {
+func readSlice[T any](reader *bincodec.Reader, scratch []T) []T {
 	count := reader.Count()
 	if count > api.MaxAppendEvents {
 		reader.Fail()

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 )
 
 // ChainHash identifies all events of a log up to a position.
@@ -26,7 +26,7 @@ func AppendMark(buffer []byte, mark Mark) []byte {
 }
 
 // ReadMark reads what AppendMark wrote.
-func ReadMark(reader *codec.Reader) Mark {
+func ReadMark(reader *bincodec.Reader) Mark {
 	mark := Mark{Position: api.Position(reader.Uvarint())}
 	copy(mark.Hash[:], reader.Raw(len(mark.Hash)))
 	return mark

@@ -5,7 +5,7 @@ import (
 	"runtime"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/bufferpool"
+	"github.com/kolvana/realmlog/internal/base/bufferpool"
 )
 
 const (

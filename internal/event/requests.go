@@ -12,6 +12,16 @@ type AppendRequest struct {
 	// Tag is chosen by the caller and identifies the outcome.
 	Tag     uint64
 	Appends []api.StreamAppend
+	// Priority is raised to PriorityControl if IsControlAppend holds.
+	Priority Priority
+	// Caller is optional. A request that has been delayed is refused if its caller has left.
+	Caller Caller
+}
+
+// Caller waits for an outcome. A context.Context is one.
+type Caller interface {
+	// Err returns nil while the caller may still be waiting. It does not block.
+	Err() error
 }
 
 // OutcomeHandler is an api.AppendCallback for the request with the given tag.

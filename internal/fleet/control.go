@@ -10,8 +10,8 @@ import (
 	"net/http"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/auth/httpguard"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
-	"github.com/kolvana/realmlog/internal/httpguard"
 )
 
 // DefaultControlAddress is where `realmlog dev` serves the control API by default.

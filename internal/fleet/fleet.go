@@ -13,8 +13,9 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/objectstore"
 )
 
 // Fleet is a set of realms on loopback addresses. No process of a fleet outlives
@@ -40,6 +41,9 @@ func New(options Options) (*Fleet, error) {
 		return nil, err
 	}
 	if err := createSubdirectories(options.Directory); err != nil {
+		return nil, err
+	}
+	if err := objectstore.CreateDirectory(options.ArchiveURL); err != nil {
 		return nil, err
 	}
 	fleet := &Fleet{options: options}
@@ -71,7 +75,7 @@ func (f *Fleet) provisionRealms() (err error) {
 	return err
 }
 
-// AddSite creates, starts and founds the next site, and waits until it is ready and connected.
+// AddSite creates, starts and bootstraps the next site, and waits until it is ready and connected.
 func (f *Fleet) AddSite(ctx context.Context) (*Realm, error) {
 	realms, err := f.provisionSite()
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 )
 
@@ -83,7 +83,7 @@ func TestNewerLayoutIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, layoutFileName), []byte(`{"version": 2, "ports": []}`), 0o600))
 	_, err := New(Options{Shape: testShape, Directory: directory})
-	require.ErrorIs(t, err, codec.ErrNewerFormat)
+	require.ErrorIs(t, err, bincodec.ErrNewerFormat)
 }
 
 func TestInvalidOptionsAreNamed(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
 const (
@@ -19,13 +19,17 @@ const (
 )
 
 // layout is what a fleet must remember to resume: ports are part of each realm's
-// replicated membership, and a realm must not be founded twice.
+// replicated membership, and a realm must not be bootstrapped twice.
 type layout struct {
 	Version int   `json:"version"`
 	Shape   Shape `json:"shape"`
 	// Ports has, by realm, one entry per node.
-	Ports   map[string][]nodePorts `json:"ports"`
-	Founded map[string]bool        `json:"founded"`
+	Ports        map[string][]nodePorts `json:"ports"`
+	Bootstrapped map[string]bool        `json:"founded"`
+	// HQExports is kept so that resuming without the option does not export everything.
+	HQExports []string `json:"hq_exports,omitzero"`
+	// ArchiveURL is kept because the nodes may have deleted what that archive has.
+	ArchiveURL string `json:"archive_url,omitempty"`
 }
 
 type nodePorts struct {
@@ -44,7 +48,7 @@ func ReadShape(directory string) (shape Shape, found bool, err error) {
 
 // readLayout returns an empty layout if directory has none.
 func readLayout(directory string) (layout, error) {
-	saved := layout{Version: layoutVersion, Ports: map[string][]nodePorts{}, Founded: map[string]bool{}}
+	saved := layout{Version: layoutVersion, Ports: map[string][]nodePorts{}, Bootstrapped: map[string]bool{}}
 	path := filepath.Join(directory, layoutFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -55,10 +59,10 @@ func readLayout(directory string) (layout, error) {
 	}
 	switch {
 	case saved.Version > layoutVersion:
-		return saved, fmt.Errorf("%s has version %d: %w", path, saved.Version, codec.ErrNewerFormat)
+		return saved, fmt.Errorf("%s has version %d: %w", path, saved.Version, bincodec.ErrNewerFormat)
 	case err != nil:
 		return saved, fmt.Errorf("read %s: %w", path, err)
-	case saved.Ports == nil || saved.Founded == nil:
+	case saved.Ports == nil || saved.Bootstrapped == nil:
 		return saved, fmt.Errorf("read %s: ports and founded must be objects", path)
 	}
 	return saved, nil
@@ -75,9 +79,9 @@ func (l *layout) write(directory string) error {
 // resume adopts shape, which may add sites and change the count of workers, and reserves the saved ports.
 func (l *layout) resume(shape Shape, reserver *portReserver) error {
 	saved := l.Shape
-	if len(l.Ports) > 0 && (shape.Sites < saved.Sites || shape.HQNodes != saved.HQNodes || saved.Sites > 0 && shape.Nodes != saved.Nodes) {
-		return fmt.Errorf("the directory holds a fleet with --sites %d --nodes %d --hq-nodes %d, which can only gain sites; use these values or another --data-dir",
-			saved.Sites, saved.Nodes, saved.HQNodes)
+	if len(l.Ports) > 0 && (shape.Sites < saved.Sites || shape.HQNodes != saved.HQNodes || shape.HQStorageNodes != saved.HQStorageNodes || saved.Sites > 0 && shape.Nodes != saved.Nodes) {
+		return fmt.Errorf("the directory holds a fleet with --sites %d --nodes %d --hq-nodes %d --hq-storage-nodes %d, which can only gain sites; use these values or another --data-dir",
+			saved.Sites, saved.Nodes, saved.HQNodes, saved.HQStorageNodes)
 	}
 	l.Shape = shape
 	for realm, nodes := range l.Ports {
@@ -121,12 +125,14 @@ func (l *layout) assignPorts(realm string, nodeCount int, acceptsLinks bool, res
 func (l *layout) listMembers(realm string) []api.Member {
 	var members []api.Member
 	for index, ports := range l.Ports[realm] {
-		members = append(members, api.Member{
-			Name:        FormatNodeName(realm, index+1),
-			PeerAddress: formatLoopbackAddress(ports.Peer),
-			GRPCAddress: formatLoopbackAddress(ports.GRPC),
-			HTTPAddress: formatLoopbackAddress(ports.HTTP),
-		})
+		member := NewMember(realm, index, l.Shape.Nodes, 0)
+		if realm == HQ {
+			member = NewMember(realm, index, l.Shape.HQNodes, l.Shape.HQStorageNodes)
+		}
+		member.PeerAddress = formatLoopbackAddress(ports.Peer)
+		member.GRPCAddress = formatLoopbackAddress(ports.GRPC)
+		member.HTTPAddress = formatLoopbackAddress(ports.HTTP)
+		members = append(members, member)
 	}
 	return members
 }

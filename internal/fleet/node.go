@@ -13,8 +13,8 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/auth/login"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
-	"github.com/kolvana/realmlog/internal/notify"
 )
 
 const (
@@ -29,6 +29,8 @@ const (
 // Node is a `realmlog serve` process.
 type Node struct {
 	*Process
+	// IsStorage is true for a node that is configured not to vote.
+	IsStorage                             bool
 	HTTPAddress, GRPCAddress, PeerAddress string
 	// DataDirectory holds data only. It may be deleted or replaced while the node is down.
 	DataDirectory string
@@ -44,6 +46,8 @@ type Node struct {
 // Worker is a `realmlog worker` process.
 type Worker struct {
 	*Process
+	// IsStorage is true for a node that is configured not to vote.
+	IsStorage bool
 	// Link carries the worker's connections to its realm. It is nil without Options.ProxyPeers.
 	Link *linkproxy.Link
 }
@@ -60,7 +64,7 @@ type ClockSettings struct {
 
 // Member returns the node's entry for the membership of its realm.
 func (n *Node) Member() api.Member {
-	return api.Member{Name: n.Name, PeerAddress: n.PeerAddress, GRPCAddress: n.GRPCAddress, HTTPAddress: n.HTTPAddress}
+	return api.Member{Name: n.Name, Storage: n.IsStorage, Learner: n.IsStorage, PeerAddress: n.PeerAddress, GRPCAddress: n.GRPCAddress, HTTPAddress: n.HTTPAddress}
 }
 
 // startIfUsed starts a spare node that has data from an earlier run, and so may be a member.

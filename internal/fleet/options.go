@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/memory"
+	"github.com/kolvana/realmlog/internal/base/memory"
 	"github.com/kolvana/realmlog/internal/node"
 )
 
@@ -21,19 +21,22 @@ const HQ = "hq"
 
 // Limits of a fleet.
 const (
-	MaxSiteCount       = 999
-	MaxRealmNodeCount  = 9
-	MaxWorkerCount     = 1000
-	DefaultWorkerSlots = 10
+	MaxSiteCount        = 999
+	MaxRealmNodeCount   = 9
+	MaxStorageNodeCount = 20
+	MaxWorkerCount      = 1000
+	DefaultWorkerSlots  = 10
 )
 
 // Shape is the size of a fleet.
 type Shape struct {
-	// Sites is the count of site realms, and Nodes the count of nodes that each is founded with.
+	// Sites is the count of site realms, and Nodes the count of nodes that each is bootstrapped with.
 	Sites int `json:"sites"`
 	Nodes int `json:"nodes"`
 	// HQNodes is 0 for a fleet without headquarters.
 	HQNodes int `json:"hq_nodes"`
+	// HQStorageNodes is the count of further nodes of headquarters that do not vote.
+	HQStorageNodes int `json:"hq_storage_nodes,omitempty"`
 	// Workers is the count of workers per realm.
 	Workers int `json:"workers"`
 }
@@ -49,6 +52,11 @@ type Options struct {
 	WorkerSlots       int
 	HeartbeatInterval time.Duration
 	LeaseTimeout      time.Duration
+	// ClockStepDelay is the nodes' clock_step_delay.
+	ClockStepDelay time.Duration
+	// ArchiveURL is the archive of headquarters, and RetentionBytes the budget of every node.
+	ArchiveURL     string
+	RetentionBytes int64
 	// OmitsHQWorkers applies Shape.Workers to the sites only.
 	OmitsHQWorkers bool
 	// ProxyPeers gives each node and worker proxies of its own, so that it can
@@ -60,6 +68,10 @@ type Options struct {
 	// Mirrors lists, by site, the other sites that it mirrors through headquarters.
 	Mirrors     map[string][]string
 	DirectLinks []DirectLink
+	// WorkerDirectory has the files of the workers' runs. It is Directory if empty.
+	WorkerDirectory string
+	// HQExports are the stream prefixes that every site receives. Nil selects those of a resumed fleet, or else all of headquarters.
+	HQExports []string
 	// NodeCores and HQNodeCores are the GOMAXPROCS of site and headquarters
 	// nodes; 0 derives it from the size of the fleet.
 	NodeCores, HQNodeCores int
@@ -98,6 +110,17 @@ func FormatNodeName(realm string, nodeNumber int) string {
 	return fmt.Sprintf("%s-%d", realm, nodeNumber)
 }
 
+// NewMember returns, without addresses, the member of realm with the given index: first the voters, then the storage nodes, then spare voters.
+func NewMember(realm string, index, voterCount, storageCount int) api.Member {
+	switch {
+	case index < voterCount:
+		return api.Member{Name: FormatNodeName(realm, index+1)}
+	case index < voterCount+storageCount:
+		return api.Member{Name: FormatNodeName(realm+"-storage", index-voterCount+1), Storage: true}
+	}
+	return api.Member{Name: FormatNodeName(realm, index-storageCount+1)}
+}
+
 var realmPrefixPattern = regexp.MustCompile(`^(` + HQ + `|site-\d+)-`)
 
 // ExtractRealmName returns the realm in the name of a fleet's node or worker, or "" for another name.
@@ -114,7 +137,18 @@ func (o *Options) listSiteNames() (names []string) {
 
 func (o *Options) hasHQ() bool { return o.HQNodes > 0 || len(o.ExternalHQ) > 0 }
 
-func (o *Options) countNodes() int { return o.Sites*o.Nodes + o.HQNodes }
+// listExports returns the exports of a realm that accepts links.
+func (o *Options) listExports(realm string) api.PrefixRules {
+	switch {
+	case realm != HQ || o.HQExports == nil:
+		return api.NewOpenRules(realm)
+	case len(o.HQExports) == 0:
+		return nil
+	}
+	return api.PrefixRules{{Realms: []string{"*"}, Prefixes: o.HQExports}}
+}
+
+func (o *Options) countNodes() int { return o.Sites*o.Nodes + o.HQNodes + o.HQStorageNodes }
 
 // Above maxNodesPerCore, the CPU time of waking a second thread matters more than the latency that it saves.
 const maxNodesPerCore = 16
@@ -152,6 +186,7 @@ func (o *Options) validate() error {
 		{"sites", o.Sites, 0, MaxSiteCount},
 		{"nodes", o.Nodes, min(o.Sites, 1), MaxRealmNodeCount},
 		{"hq-nodes", o.HQNodes, 1 - min(o.Sites, 1), MaxRealmNodeCount},
+		{"hq-storage-nodes", o.HQStorageNodes, 0, min(o.HQNodes, 1) * MaxStorageNodeCount},
 		{"spare-nodes", o.SpareNodes, 0, MaxRealmNodeCount},
 		{"workers", o.Workers, 0, MaxWorkerCount},
 		{"worker-slots", o.WorkerSlots, 0, 10_000},
@@ -162,6 +197,12 @@ func (o *Options) validate() error {
 	}
 	if o.HeartbeatInterval < 0 || o.LeaseTimeout != 0 && o.LeaseTimeout <= o.HeartbeatInterval {
 		return api.Errorf(api.CodeInvalidArgument, "heartbeat-interval %v must be positive and shorter than lease-timeout %v", o.HeartbeatInterval, o.LeaseTimeout)
+	}
+	if err := o.listExports(HQ).Validate(HQ); err != nil {
+		return api.Errorf(api.CodeInvalidArgument, "hq-exports: %v", err)
+	}
+	if err := node.ValidateStorage(node.Archive{URL: o.ArchiveURL}, node.Retention{MaxBytes: o.RetentionBytes}); err != nil {
+		return api.Errorf(api.CodeInvalidArgument, "archive or retention-bytes: %v", err)
 	}
 	if err := o.validateTopology(); err != nil {
 		return err
@@ -195,7 +236,7 @@ func (o *Options) validateTopology() error {
 func (o *Options) checkOpenFileLimit() error {
 	filesPerNode, filesPerWorker := 12, 1
 	if o.ProxyPeers {
-		realmSize := max(o.Nodes, o.HQNodes)
+		realmSize := max(o.Nodes, o.HQNodes+o.HQStorageNodes)
 		filesPerNode, filesPerWorker = filesPerNode+6*realmSize, filesPerWorker+3*realmSize
 	}
 	required := o.countNodes()*filesPerNode + (o.Sites+1)*o.Workers*filesPerWorker

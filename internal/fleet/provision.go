@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -17,7 +18,6 @@ import (
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/internal/node"
-	"github.com/kolvana/realmlog/internal/server/access"
 )
 
 const workerCoreCount = 2
@@ -54,17 +54,22 @@ func (p *provisioner) createLink() *linkproxy.Link {
 
 // provisionRealms assigns all ports first, because realms refer to each other's link addresses.
 func (p *provisioner) provisionRealms(names []string) ([]*Realm, error) {
+	if p.options.HQExports == nil {
+		p.options.HQExports = p.layout.HQExports
+	}
+	p.options.ArchiveURL = cmp.Or(p.options.ArchiveURL, p.layout.ArchiveURL)
+	p.layout.HQExports, p.layout.ArchiveURL = p.options.HQExports, p.options.ArchiveURL
 	var realms []*Realm
 	for _, name := range names {
-		realm := &Realm{Name: name, founderCount: p.options.Nodes}
+		realm := &Realm{Name: name, initialMemberCount: p.options.Nodes}
 		realm.acceptsLinks = slices.ContainsFunc(p.options.DirectLinks, func(link DirectLink) bool { return link.To == name })
 		if name == HQ {
-			realm.founderCount, realm.acceptsLinks = p.options.HQNodes, true
+			realm.initialMemberCount, realm.acceptsLinks = p.options.HQNodes+p.options.HQStorageNodes, true
 		}
 		if p.options.ProxyPeers {
 			realm.peerLinks = map[NodePair]*linkproxy.Link{}
 		}
-		if err := p.layout.assignPorts(name, realm.founderCount+p.options.SpareNodes, realm.acceptsLinks, p.reserver); err != nil {
+		if err := p.layout.assignPorts(name, realm.initialMemberCount+p.options.SpareNodes, realm.acceptsLinks, p.reserver); err != nil {
 			return nil, err
 		}
 		realms = append(realms, realm)
@@ -112,7 +117,7 @@ func (p *provisioner) provisionNodes(realm *Realm) error {
 		if err != nil {
 			return err
 		}
-		if index < realm.founderCount {
+		if index < realm.initialMemberCount {
 			realm.Nodes = append(realm.Nodes, newNode)
 		} else {
 			realm.SpareNodes = append(realm.SpareNodes, newNode)
@@ -147,6 +152,7 @@ func (p *provisioner) defineNode(config node.Config, coreCount int, serveFlag st
 	configPath := filepath.Join(p.options.Directory, configDirectoryName, member.Name+".yaml")
 	newNode := &Node{
 		Process:       p.defineProcess(config.Realm, member.Name, coreCount, "serve", "--config", configPath, serveFlag),
+		IsStorage:     member.Storage,
 		HTTPAddress:   member.HTTPAddress,
 		GRPCAddress:   member.GRPCAddress,
 		PeerAddress:   member.PeerAddress,
@@ -166,18 +172,24 @@ func (p *provisioner) defineNode(config node.Config, coreCount int, serveFlag st
 func (p *provisioner) buildNodeConfig(realm *Realm, members []api.Member, index int) (config node.Config, err error) {
 	name := members[index].Name
 	config = node.Config{
-		Realm:         realm.Name,
-		Node:          name,
-		DataDirectory: filepath.Join(p.options.Directory, dataDirectoryName, name),
-		Members:       slices.Clone(members[:max(realm.founderCount, index+1)]),
-		RemoteAppends: access.NewOpenRules(realm.Name),
-		Builds:        node.Builds{HeartbeatInterval: p.options.HeartbeatInterval, LeaseTimeout: p.options.LeaseTimeout},
+		Realm:          realm.Name,
+		Node:           name,
+		DataDirectory:  filepath.Join(p.options.Directory, dataDirectoryName, name),
+		Members:        slices.Clone(members[:max(realm.initialMemberCount, index+1)]),
+		RemoteAppends:  api.NewOpenRules(realm.Name),
+		Builds:         node.Builds{HeartbeatInterval: p.options.HeartbeatInterval, LeaseTimeout: p.options.LeaseTimeout},
+		ClockStepDelay: p.options.ClockStepDelay,
+		Retention:      node.Retention{MaxBytes: p.options.RetentionBytes},
+	}
+	if realm.Name == HQ && p.options.ArchiveURL != "" {
+		config.Archive = node.Archive{URL: p.options.ArchiveURL, Interval: time.Second}
 	}
 	if realm.Name != HQ && p.options.hasHQ() {
 		config.Builds.TrustedRealms = []string{HQ}
 	}
 	if realm.acceptsLinks {
 		config.Listen.Link = p.layout.listLinkAddresses(realm.Name)[index]
+		config.Exports = p.options.listExports(realm.Name)
 	}
 	if realm.acceptsLinks || len(realm.uplinks) > 1 {
 		config.Relays = NewOpenRelays()
@@ -254,7 +266,7 @@ func (p *provisioner) provisionWorkers(realm *Realm) (err error) {
 		name := fmt.Sprintf("%s-worker-%d", realm.Name, index+1)
 		worker := &Worker{Process: p.defineProcess(realm.Name, name, workerCoreCount, "worker", "--name", name,
 			"--slots", strconv.Itoa(cmp.Or(p.options.WorkerSlots, DefaultWorkerSlots)),
-			"--work-dir", filepath.Join(p.options.Directory, workDirectoryName, name))}
+			"--work-dir", filepath.Join(cmp.Or(p.options.WorkerDirectory, p.options.Directory), workDirectoryName, name))}
 		endpoints := realm.Endpoints()
 		if p.options.ProxyPeers {
 			worker.Link = p.createLink()

@@ -19,13 +19,13 @@ type NodePair [2]string
 // Realm is the nodes and workers of one realm. Methods are safe for concurrent use.
 type Realm struct {
 	Name string
-	// Nodes are the founding members. SpareNodes are configured, but neither started nor members.
+	// Nodes are the initial members. SpareNodes are configured, but neither started nor members.
 	Nodes, SpareNodes []*Node
 	Workers           []*Worker
 
-	founderCount int
-	acceptsLinks bool
-	uplinks      []*uplink
+	initialMemberCount int
+	acceptsLinks       bool
+	uplinks            []*uplink
 	// peerLinks has the link on which the first node of a pair dials the second.
 	peerLinks map[NodePair]*linkproxy.Link
 	// blockMutex serializes SetBlockedPeers.
@@ -125,17 +125,17 @@ func (r *Realm) SetBlockedPeers(blocked []NodePair) error {
 	return nil
 }
 
-// FoundRealm runs `realmlog init` once all founders answer, unless one of them
+// BootstrapRealm runs `realmlog init` once all members answer, unless one of them
 // already has events. It retries until members on other machines answer too.
-func FoundRealm(ctx context.Context, founders ...*Node) error {
-	first := founders[0]
+func BootstrapRealm(ctx context.Context, members ...*Node) error {
+	first := members[0]
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	return Poll(ctx, func() error {
-		isFounded := false
-		for _, node := range founders {
+		isBootstrapped := false
+		for _, node := range members {
 			err := node.WaitForStatus(ctx, func(status api.Status) error {
-				isFounded = isFounded || status.Position > 0
+				isBootstrapped = isBootstrapped || status.Position > 0
 				return nil
 			})
 			if err != nil {
@@ -143,7 +143,7 @@ func FoundRealm(ctx context.Context, founders ...*Node) error {
 				return err
 			}
 		}
-		if isFounded {
+		if isBootstrapped {
 			return nil
 		}
 		var output bytes.Buffer

@@ -10,7 +10,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 )
 
-// Start runs all nodes, founds the realms that have never been founded, and runs
+// Start runs all nodes, bootstraps the realms that have never been bootstrapped, and runs
 // the workers. It returns once every node has been ready and has seen each of
 // its links connected, or when a process exits by itself. The parameter ctx covers the start only.
 func (f *Fleet) Start(ctx context.Context) error {
@@ -56,7 +56,7 @@ func (f *Fleet) startRealm(ctx context.Context, realm *Realm) error {
 			return err
 		}
 	}
-	if err := f.foundRealmOnce(ctx, realm); err != nil {
+	if err := f.bootstrapRealmOnce(ctx, realm); err != nil {
 		return err
 	}
 	for _, worker := range realm.Workers {
@@ -72,21 +72,21 @@ func (f *Fleet) startRealm(ctx context.Context, realm *Realm) error {
 	return nil
 }
 
-// foundRealmOnce leaves a realm alone that has been founded before, even if all
-// its data is gone: founding it again would fork its history.
-func (f *Fleet) foundRealmOnce(ctx context.Context, realm *Realm) error {
+// bootstrapRealmOnce leaves a realm alone that has been bootstrapped before, even if all
+// its data is gone: bootstrapping it again would fork its history.
+func (f *Fleet) bootstrapRealmOnce(ctx context.Context, realm *Realm) error {
 	f.mutex.Lock()
-	isFounded := f.provisioner.layout.Founded[realm.Name]
+	isBootstrapped := f.provisioner.layout.Bootstrapped[realm.Name]
 	f.mutex.Unlock()
-	if isFounded {
+	if isBootstrapped {
 		return nil
 	}
-	if err := FoundRealm(ctx, realm.Nodes...); err != nil {
+	if err := BootstrapRealm(ctx, realm.Nodes...); err != nil {
 		return err
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.provisioner.layout.Founded[realm.Name] = true
+	f.provisioner.layout.Bootstrapped[realm.Name] = true
 	return f.provisioner.layout.write(f.options.Directory)
 }
 

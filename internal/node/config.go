@@ -13,11 +13,11 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/certs"
+	"github.com/kolvana/realmlog/internal/base/yamlfile"
 	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/internal/shipping"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/transport"
-	"github.com/kolvana/realmlog/internal/yamlfile"
 )
 
 // Config is the content of a node's YAML configuration file.
@@ -26,7 +26,7 @@ type Config struct {
 	Node          string `yaml:"node"`
 	DataDirectory string `yaml:"data_dir"`
 	// Members lists the nodes of the realm, including this one. It is the
-	// membership that `realmlog init` founds, and how an empty node finds its peers.
+	// membership that `realmlog init` bootstraps, and how an empty node finds its peers.
 	Members []api.Member `yaml:"members"`
 	Listen  Listen       `yaml:"listen,omitempty"`
 	// PeerRoutes replaces, by node name, the address that this node dials for a peer.
@@ -36,8 +36,16 @@ type Config struct {
 	// Relays allows connected realms to read and append to third realms through this one.
 	Relays []Relay `yaml:"relays,omitempty"`
 	// RemoteAppends allows other realms to append to streams of this one. The default is none with TLS, and all without.
-	RemoteAppends access.RemoteAppendRules `yaml:"remote_appends,omitempty"`
-	Builds        Builds                   `yaml:"builds,omitempty"`
+	RemoteAppends api.PrefixRules `yaml:"remote_appends,omitempty"`
+	// Exports are the streams that the realms that dial this one receive, besides what their builds need. The default is none.
+	Exports   api.PrefixRules `yaml:"exports,omitempty"`
+	Builds    Builds          `yaml:"builds,omitempty"`
+	Archive   Archive         `yaml:"archive,omitempty"`
+	Retention Retention       `yaml:"retention,omitempty"`
+	// ClockStepDelay is how long a step of the system clocks must last if no linked realm confirms it. 0 selects the default.
+	ClockStepDelay time.Duration `yaml:"clock_step_delay,omitempty"`
+	// MinPlacedEvents is the length from which a mirror is kept on three nodes instead of all. 0 selects the default.
+	MinPlacedEvents api.Position `yaml:"min_placed_events,omitempty"`
 	// TLS enables TLS and authentication on every port.
 	TLS *auth.TLSFiles `yaml:"tls,omitempty"`
 	// UsersFile lists the clients and their grants. It requires TLS. Without it, only the realm's node certificates authenticate.
@@ -116,9 +124,9 @@ func (c Config) resolveListen() Listen {
 
 func (c Config) resolveRemoteAppends() access.RemoteAppendRules {
 	if c.RemoteAppends == nil && c.TLS == nil {
-		return access.NewOpenRules(c.Realm)
+		return access.RemoteAppendRules(api.NewOpenRules(c.Realm))
 	}
-	return c.RemoteAppends
+	return access.RemoteAppendRules(c.RemoteAppends)
 }
 
 func (c Config) validate() error {
@@ -127,6 +135,9 @@ func (c Config) validate() error {
 	}
 	if c.DataDirectory == "" {
 		return errors.New("data_dir is required")
+	}
+	if c.ClockStepDelay < 0 {
+		return fmt.Errorf("clock_step_delay %s is negative", c.ClockStepDelay)
 	}
 	if c.TLS == nil && c.UsersFile != "" {
 		return errors.New("users_file requires tls, because tokens and passwords must not be sent in clear text")
@@ -140,8 +151,8 @@ func (c Config) validate() error {
 	if err := c.RemoteAppends.Validate(c.Realm); err != nil {
 		return fmt.Errorf("remote_appends: %w", err)
 	}
-	policy := plan.Policy{Realm: c.Realm, Uplinks: c.Uplinks, Relays: c.Relays}
-	return cmp.Or(c.validateMembers(), policy.Validate())
+	policy := plan.Policy{Realm: c.Realm, Uplinks: c.Uplinks, Relays: c.Relays, Exports: c.Exports}
+	return cmp.Or(c.validateMembers(), policy.Validate(), ValidateStorage(c.Archive, c.Retention))
 }
 
 func (c Config) validateMembers() error {
@@ -162,6 +173,9 @@ func (c Config) validateMembers() error {
 			}
 			seen[value] = true
 		}
+	}
+	if len(c.Members) > 0 && !slices.ContainsFunc(c.Members, func(member api.Member) bool { return !member.Storage }) {
+		return fmt.Errorf("all %d members have storage: true, but a realm needs a voter", len(c.Members))
 	}
 	if c.LocalMember().Name == "" {
 		return fmt.Errorf("node %q is not in members", c.Node)

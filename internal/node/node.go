@@ -12,13 +12,15 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
-	"github.com/kolvana/realmlog/internal/memory"
+	"github.com/kolvana/realmlog/internal/base/memory"
+	"github.com/kolvana/realmlog/internal/budget"
+	"github.com/kolvana/realmlog/internal/consensus"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/orchestrator"
-	"github.com/kolvana/realmlog/internal/readbudget"
 	"github.com/kolvana/realmlog/internal/server/metrics"
 	"github.com/kolvana/realmlog/internal/server/service"
 	"github.com/kolvana/realmlog/internal/shipping"
-	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
 )
@@ -40,7 +42,8 @@ type node struct {
 	environment environment
 	listeners   listeners
 	authority   *auth.Authority
-	readBudget  *readbudget.Budget
+	memory      memory.Budget
+	budget      *budget.Budget
 
 	peers, links *transport.Endpoint
 	store        *store.Store
@@ -48,6 +51,7 @@ type node struct {
 	service      *service.Service
 	orchestrator *orchestrator.Orchestrator
 	appendMeter  *metrics.AppendMeter
+	replayMeter  *metrics.ReplayMeter
 	// The APIs serve only backend, builds and maintenance, which authorize each call.
 	backend     service.Backend
 	builds      api.Builds
@@ -57,7 +61,8 @@ type node struct {
 // Run serves until ctx is done, and then transfers leadership before it stops.
 // It returns the error of the first component that fails.
 func Run(ctx context.Context, config Config, options Options) (err error) {
-	n := &node{config: config, options: options, readBudget: readbudget.New(readbudget.DefaultCapacity)}
+	n := &node{config: config, options: options, memory: memory.ComputeBudget(config.Archive.URL != "")}
+	n.budget = budget.New(n.memory[memory.Clients])
 	n.authority, err = auth.Open(auth.Config{
 		Local: config.identity(), TLS: config.TLS, UsersFile: config.UsersFile,
 		SavedRevocations: filepath.Join(config.DataDirectory, "applied.crl"),
@@ -86,19 +91,27 @@ func (n *node) openComponents() (err error) {
 	n.peers = &transport.Endpoint{Local: config.identity(), Security: n.authority.NodeSecurity()}
 	n.links = &transport.Endpoint{Local: config.identity(), Security: n.authority.NodeSecurity(), AcceptsOtherRealms: true}
 	peers := routedNetwork{Network: n.peers, routes: config.PeerRoutes}
+	archive, err := config.Archive.open()
+	if err != nil {
+		return err
+	}
 	n.store, err = store.Open(store.Config{
+		Archive: archive, Retention: config.Retention, HasNoUplink: len(config.Uplinks) == 0,
 		FS: &n.environment.disk, Directory: config.DataDirectory, Now: n.environment.now,
 		Realm: config.Realm, Node: config.Node, Members: config.Members, Network: peers,
-		Resources: storage.ResourceOptions{CacheShare: memory.ComputeCacheShare()},
+		Consensus: consensus.Config{ClockStepDelay: config.ClockStepDelay, HasLinks: n.listeners.link != nil || len(config.Uplinks) > 0},
+		Resources: indexedlog.ResourceOptions{Memory: n.memory},
 	})
 	if err != nil {
 		return err
 	}
+	n.peers.MinFormat = func() format.Version { return n.store.Consensus().Status().FormatVersion }
 	n.shipper, err = shipping.New(shipping.Config{
-		Realm: config.Realm, Node: config.Node, Store: n.store, Peers: peers, Links: n.links,
+		Health: healthSource{node: n, startedAt: time.Now().UTC().Truncate(time.Second)},
+		Realm:  config.Realm, Node: config.Node, Store: n.store, Budget: n.budget, Peers: peers, Links: n.links,
 		FS: &n.environment.disk, Directory: config.DataDirectory,
-		AcceptsLinks: n.listeners.link != nil, Uplinks: config.Uplinks, Relays: config.Relays,
-		AuthorizeForwarded: config.resolveRemoteAppends().Authorize,
+		AcceptsLinks: n.listeners.link != nil, Uplinks: config.Uplinks, Relays: config.Relays, Exports: config.Exports,
+		MinPlacedEvents: config.MinPlacedEvents, AuthorizeForwarded: config.resolveRemoteAppends().Authorize,
 	})
 	if err != nil {
 		return errors.Join(err, n.store.Close())
@@ -108,8 +121,8 @@ func (n *node) openComponents() (err error) {
 		Store: n.service, Realm: config.Realm, Node: config.Node,
 		Leadership: n.readLeadership, Now: n.store.Consensus().Now,
 		HeartbeatInterval: config.Builds.HeartbeatInterval, LeaseTimeout: config.Builds.LeaseTimeout,
-		TrustedRealms: config.Builds.TrustedRealms,
-		FS:            &n.environment.disk, Directory: filepath.Join(config.DataDirectory, "builds"),
+		TrustedRealms: config.Builds.TrustedRealms, AreExported: n.shipper.ArePartitionsExported, ReadBuildState: n.store.ReadBuildState, ReadListStart: n.store.ReadListStart,
+		FS: &n.environment.disk, Directory: filepath.Join(config.DataDirectory, "builds"),
 	})
 	n.connectAPIs()
 	return nil
@@ -125,9 +138,14 @@ func (n *node) releaseMemoryWhenIdle(ctx context.Context) error {
 	return nil
 }
 
+func (n *node) limitSocketBuffers(ctx context.Context) error {
+	n.budget.LimitSocketBuffers(ctx, n.memory[memory.SocketBuffers])
+	return nil
+}
+
 func (n *node) listComponents() []func(context.Context) error {
 	components := []func(context.Context) error{
-		n.authority.Run, n.store.Run, n.shipper.Run, n.orchestrator.Run, n.serveGRPC, n.serveHTTP, n.releaseMemoryWhenIdle,
+		n.authority.Run, n.store.Run, n.shipper.Run, n.orchestrator.Run, n.serveGRPC, n.serveHTTP, n.releaseMemoryWhenIdle, n.limitSocketBuffers,
 		func(ctx context.Context) error { return n.peers.Serve(ctx, n.listeners.peer) },
 	}
 	if n.listeners.link != nil {

@@ -10,7 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/httpguard"
+	"github.com/kolvana/realmlog/internal/auth/httpguard"
+	"github.com/kolvana/realmlog/internal/base/socket"
 	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/internal/server/console"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
@@ -18,7 +19,6 @@ import (
 	"github.com/kolvana/realmlog/internal/server/kurrentapi"
 	"github.com/kolvana/realmlog/internal/server/metrics"
 	"github.com/kolvana/realmlog/internal/server/service"
-	"github.com/kolvana/realmlog/internal/socket"
 )
 
 const (
@@ -33,7 +33,8 @@ func (n *node) connectAPIs() {
 	if n.authority.RequiresCredentials() {
 		n.backend, n.builds, n.maintenance = access.NewBackend(n.backend), access.NewBuilds(n.builds, n.config.Realm), access.NewMaintenance(n.maintenance)
 	}
-	n.appendMeter = metrics.NewAppendMeter(n.backend)
+	n.replayMeter = metrics.NewReplayMeter(n.backend)
+	n.appendMeter = metrics.NewAppendMeter(n.replayMeter)
 	n.backend = n.appendMeter
 }
 
@@ -43,22 +44,27 @@ func (n *node) newAdmission() service.Admission {
 
 func (n *node) serveGRPC(ctx context.Context) error {
 	options := access.NewServerOptions(n.authority, kurrentapi.ListDiscoveryMethods()...)
-	server := grpcapi.NewServer(grpcapi.Config{Backend: n.backend, Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance}, options...)
+	server := grpcapi.NewServer(grpcapi.Config{
+		Backend: n.backend, StatusChanged: n.store.Consensus().Changed, Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance,
+		ReadFormatVersion: n.store.FormatVersion,
+	}, options...)
 	kurrentapi.Register(server, n.backend, n.config.Realm)
 	context.AfterFunc(ctx, server.Stop)
-	return server.Serve(n.readBudget.WrapListener(socket.WrapListener(n.listeners.grpc), selectConnectionLimit()))
+	return server.Serve(n.budget.WrapListener(socket.WrapListener(n.listeners.grpc), selectConnectionLimit()))
 }
 
 func (n *node) serveHTTP(ctx context.Context) error {
 	routes := console.ListRoutes(n.backend, n.builds)
 	routes["GET /metrics"] = metrics.NewHandler(metrics.Sources{
-		Store: n.store, Service: n.service, Orchestrator: n.orchestrator, Appends: n.appendMeter, CertificateExpiry: n.authority.CertificateExpiry,
+		Store: n.store, Budget: n.budget, Service: n.service, Orchestrator: n.orchestrator, Appends: n.appendMeter, Replays: n.replayMeter, CertificateExpiry: n.authority.CertificateExpiry,
 	})
 	if n.options.FaultInjection {
 		n.environment.addDebugRoutes(routes)
 	}
-	handler := httpapi.NewHandler(httpapi.Config{Backend: n.backend, Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance, Routes: routes})
-	limited := n.readBudget.WrapListener(n.listeners.http, selectConnectionLimit())
+	handler := httpapi.NewHandler(httpapi.Config{
+		Backend: n.backend, Scheduler: n.store.Scheduler(), Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance, Routes: routes,
+	})
+	limited := n.budget.WrapListener(n.listeners.http, selectConnectionLimit())
 	listener := net.Listener(limited)
 	if tlsConfig := n.authority.ClientPortTLS(); tlsConfig != nil {
 		listener, handler = tls.NewListener(listener, tlsConfig), access.AuthenticateHTTP(n.authority, handler)

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
-// A script that applies a job in a trusted realm and then wants its partition
-// here races with the import. So a refusal is delayed by this many checks.
+// A want can arrive before the import of a job that was just applied in a trusted
+// realm. So it is refused only after jobImportCheckCount checks have found no job.
 const (
 	jobImportCheckCount    = 10
 	jobImportCheckInterval = 150 * time.Millisecond
@@ -37,6 +37,9 @@ func (q *query) checkNewRequest(kind model.Kind, name string) error {
 	err := q.fold.withState(q.ctx, func(state *model.State) {
 		job, _ = state.ActiveJobs().FindJob(name)
 		refusal = model.CheckOpenCount(q.config.Realm, kind, state.CountOpen(kind))
+		if owner := partition.Realm(name); refusal == nil && kind == model.KindTaint {
+			refusal = model.CheckOpenCount(owner, kind, state.CountOutgoingTaints(owner))
+		}
 	})
 	switch owner := partition.Realm(name); {
 	case err != nil || refusal != nil:

@@ -11,11 +11,13 @@ import (
 
 // CreateBackfill implements api.Builds.
 func (o *Orchestrator) CreateBackfill(ctx context.Context, request api.CreateBackfillRequest) (api.Backfill, error) {
-	created := model.BackfillCreated{Partition: request.Partition, Priority: request.Priority, MaxActive: request.MaxActive}
+	q := o.newQuery(ctx)
+	partitions, zoneErr := q.resolveZone(request.Partition)
+	created := model.BackfillCreated{Partition: partitions, Priority: request.Priority, MaxActive: request.MaxActive}
 	names, rangeErr := created.ParsePartitions()
 	id, err := resolveID(request.ID)
-	q := o.newQuery(ctx)
-	if err = cmp.Or(err, rangeErr, created.ValidateOptions()); err == nil {
+	err = cmp.Or(err, zoneErr, rangeErr, created.ValidateOptions())
+	if err == nil {
 		err = q.admitRequest(model.KindBackfill, id, names.At(0))
 	}
 	if err != nil {
@@ -58,24 +60,27 @@ func describeBackfill(q *query, realm, id string) (backfill api.Backfill, openSt
 	}
 	_, created, err := model.DecodeFirst[model.BackfillCreated](first, model.TypeBackfillCreated)
 	names, rangeErr := created.ParsePartitions()
-	if err = cmp.Or(err, rangeErr); err != nil {
+	err = cmp.Or(err, rangeErr)
+	if err != nil {
 		return backfill, "", describeMalformed(first, err)
 	}
 	backfill = newBackfill(realm, id, created, names)
 	backfill.CreatedAt = first.Time
-	openStream = model.KindBackfill.LocateAtOwner(realm, id, created.Partition)
-	if err = q.addBackfillProgress(&backfill); backfill.State.IsTerminal() {
+	openStream, err = q.addBackfillProgress(&backfill)
+	if backfill.State.IsTerminal() {
 		return backfill, "", err
 	}
 	backfill.PendingDelivery = backfill.State == api.BackfillPending || last.Type == model.TypeBackfillCancelRequested
 	return backfill, openStream, err
 }
 
-func (q *query) addBackfillProgress(backfill *api.Backfill) error {
-	last, isDelivered, err := q.readOwnerEnd(model.KindBackfill, backfill.Realm, backfill.ID, backfill.Partition)
+func (q *query) addBackfillProgress(backfill *api.Backfill) (ownerStream string, err error) {
+	ownerStream, last, isDelivered, err := q.readOwnerEnd(model.Request{
+		Kind: model.KindBackfill, Origin: backfill.Realm, ID: backfill.ID, Partitions: backfill.Partition, Time: backfill.CreatedAt,
+	})
 	if api.CodeOf(err) == api.CodeEventIDConflict {
 		backfill.State, backfill.EndedAt, backfill.Message = api.BackfillFailed, backfill.CreatedAt, api.AsError(err, api.CodeInternal).Message
-		return nil
+		return ownerStream, nil
 	}
 	// The first event has no counts, and decodes to zeros.
 	progress, _ := model.Decode[model.BackfillProgress](last)
@@ -88,7 +93,7 @@ func (q *query) addBackfillProgress(backfill *api.Backfill) error {
 	default:
 		backfill.ActiveCount = progress.CountActive()
 	}
-	return err
+	return ownerStream, err
 }
 
 // GetBackfill implements api.Builds.
@@ -127,7 +132,7 @@ func (o *Orchestrator) ListBackfills(ctx context.Context, request api.BuildListR
 	list.Backfills, list.Next, err = listing[api.Backfill]{
 		kind: model.KindBackfill, hasPartition: true, describe: describeBackfill,
 		states: formatStates(api.StateActive, api.BackfillPending, api.BackfillRunning, api.BackfillSucceeded, api.BackfillFailed, api.BackfillCanceled),
-		scan:   q.scanByCreation(model.KindBackfill, model.TypeBackfillCreated, nil),
+		scan:   q.scanByEventType(model.KindBackfill, model.TypeBackfillCreated),
 		readFields: func(backfill api.Backfill) listFields {
 			return listFields{state: string(backfill.State), isActive: !backfill.State.IsTerminal(), partition: backfill.Partition}
 		},

@@ -3,7 +3,9 @@ package orchestrator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -11,39 +13,63 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
-const maxBlockerCount = 200
+const (
+	maxBlockerCount = 200
+	maxLineageReads = 100_000
+)
 
 // diagnosis is what the scheduler of a partition's realm would find. For
 // another realm it lacks what only that realm's State has: retry times, slot use and open taints.
 type diagnosis struct {
 	model.Resolution
 	retryAt time.Time
-	// taintID names the taint that the realm is applying, if any.
-	taintID string
+	// isFiltered is true if the realm exports too little for more than Head.
+	isFiltered bool
+	// revokedWait says which revoked run the partition waits for, if any.
+	revokedWait string
+	// deferredFailure and needsStaleCheck are those of the partition's target.
+	deferredFailure *model.DeferredFailure
+	needsStaleCheck bool
 }
 
 func (q *query) diagnosePartition(name string) (result diagnosis, err error) {
-	var jobs model.JobSet
+	var jobs, definedJobs model.JobSet
 	var discoveredInputs []string
 	if partition.Realm(name) != q.config.Realm {
-		if result.Head, err = q.reader.ReadPartition(name); err != nil {
+		result.Head, err = q.reader.ReadPartition(name)
+		if err == nil || model.IsNotExported(err) {
+			result.isFiltered, err = q.isFiltered(partition.Realm(name))
+		}
+		if err != nil || result.isFiltered {
 			return result, err
 		}
 		discoveredInputs = result.Head.DiscoveredInputs
 	}
-	if err = q.withState(partition.Realm(name), func(state *model.State) {
-		jobs = state.ActiveJobs()
+	err = q.withState(partition.Realm(name), func(state *model.State) {
+		jobs, definedJobs = state.ActiveJobs(), state.DefinedJobs()
 		if target := state.Targets[name]; target != nil {
-			discoveredInputs, result.retryAt = target.DiscoveredInputs, target.RetryAt
+			discoveredInputs, result.retryAt, result.deferredFailure = target.DiscoveredInputs, target.RetryAt, target.DeferredFailure
+			result.needsStaleCheck = state.NeedsStaleCheck(target)
 		}
-		if taint := state.FindOldestTaint(); taint != nil {
-			result.taintID = taint.ID
+		if run := state.FindRevokedRun(name); run != nil {
+			result.revokedWait = fmt.Sprintf("run %s has ended, but its job may still be running; the next run starts once worker %s confirms its exit or the lease of %s elapses",
+				run.ID, run.Worker, run.LeaseTimeout)
 		}
-	}); err != nil {
+	})
+	if err != nil {
 		return result, err
 	}
-	result.Resolution, err = jobs.Resolve(q.reader, name, discoveredInputs)
+	result.Resolution, err = jobs.Resolve(q.readCachedHead, name, discoveredInputs, definedJobs, q.matchRealms)
+	q.cost += (len(result.Inputs) + len(result.Missing)) / inputsPerRead
 	return result, err
+}
+
+func (q *query) matchRealms(pattern string) ([]string, error) {
+	topology, err := q.readTopology()
+	if err != nil {
+		return nil, err
+	}
+	return topology.MatchRealms(q.config.Realm, pattern)
 }
 
 // explanation collects blockers depth first.
@@ -51,6 +77,7 @@ type explanation struct {
 	*query
 	blockers []api.Blocker
 	visited  map[string]bool
+	lineage  *model.LineageCheck
 }
 
 // ExplainWant implements api.Builds.
@@ -59,6 +86,9 @@ func (o *Orchestrator) ExplainWant(ctx context.Context, request api.GetRequest) 
 	want, err := getItem(e.query, describeWant, request)
 	if err == nil {
 		err = e.explainWant(want, 0)
+	}
+	if err == nil {
+		err = e.explainClock(want)
 	}
 	blockers, isTruncated := truncateList(e.blockers, maxBlockerCount)
 	return api.WantExplanation{Want: want, Blockers: blockers, BlockersTruncated: isTruncated}, err
@@ -127,22 +157,23 @@ func (e *explanation) explainPartition(name string, depth int) error {
 	if diagnosis.Head.State == api.PartitionBuilding || diagnosis.Head.State == api.PartitionFailed {
 		blocker.RunID = diagnosis.Head.RunID
 	}
-	if blocker.Kind, blocker.Message, err = e.classifyBlocker(name, diagnosis); err == nil {
+	blocker.Kind, blocker.Message, err = e.classifyBlocker(name, diagnosis)
+	if err == nil {
 		blocker.Message, err = e.addLastContact(blocker.Message, name)
 	}
 	e.blockers, e.visited[name] = append(e.blockers, blocker), true
 	for _, input := range diagnosis.Missing {
 		if err == nil && !e.visited[input] && len(e.blockers) <= maxBlockerCount {
-			err = e.explainInput(name, input, depth+1)
+			err = e.explainInput(input, depth+1)
 		}
 	}
 	return err
 }
 
-func (e *explanation) explainInput(parent, input string, depth int) error {
+func (e *explanation) explainInput(input string, depth int) error {
 	var wantID string
 	err := e.withState(e.config.Realm, func(state *model.State) {
-		if want := state.InputWants(parent)[input]; want != nil {
+		for _, want := range state.InputWants(input) {
 			wantID = want.ID
 		}
 	})
@@ -159,12 +190,39 @@ func (e *explanation) explainInput(parent, input string, depth int) error {
 	return e.explainWant(want, depth)
 }
 
+// findTaintWait returns why a partition that needs nothing else waits for a taint of the local realm, or "".
+func (e *explanation) findTaintWait(name string, d diagnosis) (string, error) {
+	if d.Head.State == api.PartitionBuilding || d.Failure != "" || len(d.Missing) > 0 {
+		return "", nil
+	}
+	if e.lineage == nil {
+		if err := e.withState(e.config.Realm, func(state *model.State) { e.lineage = state.NewLineageCheck() }); err != nil {
+			return "", err
+		}
+		e.lineage.Budget = maxLineageReads
+	}
+	message, err := e.lineage.CheckResolution(e.reader, name, d.Resolution)
+	if errors.Is(err, model.ErrBudgetExhausted) {
+		return "", nil
+	}
+	return message, err
+}
+
 func (e *explanation) classifyBlocker(name string, d diagnosis) (kind api.BlockerKind, message string, err error) {
+	taintWait, err := e.findTaintWait(name, d)
 	switch isRemote := partition.Realm(name) != e.config.Realm; {
-	case d.taintID != "" && d.Head.State != api.PartitionBuilding:
-		return api.BlockerScheduler, fmt.Sprintf("the realm's builds wait until taint %q is applied; see `realmlog taint list`", d.taintID), nil
+	case taintWait != "" || err != nil:
+		return api.BlockerScheduler, taintWait, err
+	case d.Head.State == api.PartitionBuilt && d.needsStaleCheck:
+		return api.BlockerScheduler, "it is built, and waits for a rebuild if it or an input is stale; see `realmlog partition list --state stale`", nil
 	case d.Head.State == api.PartitionBuilt:
 		return api.BlockerScheduler, "it is built, and the scheduler has not recorded that yet", nil
+	case d.revokedWait != "":
+		return api.BlockerRunning, d.revokedWait, nil
+	case d.isFiltered && d.Head.State == api.PartitionBuilding:
+		return api.BlockerRunning, fmt.Sprintf("run %s is building it", d.Head.RunID), nil
+	case d.isFiltered:
+		return api.BlockerScheduler, fmt.Sprintf("realm %s has not built it and does not export the cause; run `realmlog want why` there", partition.Realm(name)), nil
 	case d.Head.State == api.PartitionBuilding:
 		run, _, err := describeRun(e.query, partition.Realm(name), d.Head.RunID)
 		return api.BlockerRunning, describeLiveRun(run), err
@@ -174,15 +232,22 @@ func (e *explanation) classifyBlocker(name string, d diagnosis) (kind api.Blocke
 		return api.BlockerFailure, d.Failure, nil
 	case len(d.Missing) > 0:
 		return api.BlockerInput, fmt.Sprintf("%d of %d inputs are not built; the first is %s", len(d.Missing), len(d.Missing)+len(d.Inputs), d.Missing[0]), nil
+	case d.deferredFailure != nil:
+		return api.BlockerRetry, fmt.Sprintf("run %s failed: %s; it is repeated if the job's other runs show that worker %s is at fault",
+			d.Head.RunID, d.Head.Message, d.deferredFailure.Worker), nil
 	case d.retryAt.After(e.config.Now()):
 		return api.BlockerRetry, fmt.Sprintf("run %s failed: %s; the next attempt is at %s", d.Head.RunID, d.Head.Message, d.retryAt.Format(time.RFC3339)), nil
 	case isRemote && d.Head.State == api.PartitionFailed:
 		return api.BlockerRetry, fmt.Sprintf("run %s failed: %s; the next attempt has not started", d.Head.RunID, d.Head.Message), nil
 	}
 	err = e.withState(partition.Realm(name), func(state *model.State) {
-		target := state.Targets[name]
-		isBackground := target != nil && target.ComputeRank(d.Job.Info.Priority).Background
-		_, kind = state.NewCapacity().SelectWorker(d.Job, isBackground, "")
+		var isBackground bool
+		var failures model.FailureHistory
+		if target := state.Targets[name]; target != nil {
+			isBackground = !slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return !want.ComputeRank(0).Background })
+			failures = target.Failures
+		}
+		_, kind = state.NewCapacity().SelectWorker(d.Job, isBackground, failures)
 	})
 	kind, message = e.describeCapacity(name, kind, d.Job.Info)
 	return kind, message, err
@@ -198,6 +263,8 @@ func describeLiveRun(run api.Run) string {
 
 func (e *explanation) describeCapacity(name string, kind api.BlockerKind, job api.JobInfo) (api.BlockerKind, string) {
 	switch {
+	case kind == api.BlockerWorker && model.NeedsWorkerV2(&job):
+		return kind, fmt.Sprintf("no ready worker has format version 2 and the labels %q, which job %s needs; upgrade the workers, and see `realmlog worker list`", job.Labels, job.Name)
 	case kind == api.BlockerWorker && len(job.Labels) > 0:
 		return kind, fmt.Sprintf("no ready worker has the labels %q of job %s; see `realmlog worker list`", job.Labels, job.Name)
 	case kind == api.BlockerWorker:

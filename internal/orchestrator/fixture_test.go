@@ -12,11 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/worker"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // testRealm is a realm of one node in virtual time, whose workers start no process.
@@ -108,16 +109,26 @@ func (r *testRealm) setJobDuration(duration time.Duration) {
 func (r *testRealm) startWorker(name string, slots int, labels ...string) (destroy func()) {
 	process := model.WorkerProcess{Nonce: model.GenerateNonce()}
 	batch := model.NewBatch(r.store.Realm, process.Nonce)
-	batch.AddWorkerEvent(name, model.TypeWorkerRegistered, model.WorkerRegistered{WorkerProcess: process, Slots: slots, Labels: labels})
+	batch.AddWorkerEvent(name, model.TypeWorkerRegistered, model.WorkerRegistered{WorkerProcess: process, Slots: slots, Labels: labels, FormatVersion: format.Newest})
 	batch.Require(model.KindQueue.Stream(r.store.Realm, name), api.AnyVersion)
 	results, err := r.store.Append(r.t.Context(), batch.Appends()...)
 	require.NoError(r.t, err)
 	return startTask(r.t, func(ctx context.Context) {
 		var runs sync.WaitGroup
 		defer runs.Wait()
+		revokers := make(map[string]context.CancelFunc)
 		for event, err := range api.SubscribeStream(ctx, r.store, api.ReadStreamRequest{Stream: results[1].Stream, From: new(results[1].LastVersion + 1)}) {
 			if assignment, _ := model.Decode[model.Assignment](event); err == nil && event.Type == model.TypeAssignmentCreated {
-				runs.Go(func() { r.simulateRun(ctx, assignment.RunID, process.Nonce) })
+				runContext, revoke := context.WithCancel(ctx)
+				revokers[assignment.RunID] = revoke
+				runs.Go(func() {
+					r.simulateRun(runContext, assignment.RunID, process.Nonce)
+					if ctx.Err() == nil {
+						_, _ = r.store.Append(ctx, model.NewExitConfirmation(assignment.RunID, process.Nonce).Appends()...)
+					}
+				})
+			} else if revoke := revokers[assignment.RunID]; revoke != nil {
+				revoke()
 			}
 		}
 	})
@@ -230,7 +241,8 @@ func (r *testRealm) requireIdle() {
 	r.t.Helper()
 	advanceTime(time.Minute)
 	require.NoError(r.t, r.fold.withState(r.t.Context(), func(state *model.State) {
-		for _, items := range []any{state.Wants, state.Runs, state.Targets, state.Taints, state.Backfills} {
+		require.NoError(r.t, state.CheckInvariants())
+		for _, items := range []any{state.Wants, state.Runs, state.RevokedRuns, state.Targets, state.Taints, state.Backfills} {
 			require.Empty(r.t, items)
 		}
 	}))

@@ -14,10 +14,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 const (
@@ -41,6 +41,8 @@ type fold struct {
 	cursor       api.Cursor
 	unsavedCount int
 	malformedLog rate.Sometimes
+	// floor is where skipDeletedEvents last continued.
+	floor api.Position
 }
 
 func (f *fold) withLock(use func()) {
@@ -64,6 +66,10 @@ func (f *fold) withState(ctx context.Context, use func(*model.State)) error {
 		page, err := f.config.Store.ReadEvents(ctx, f.newRequest())
 		if err == nil {
 			err = f.applyPage(page)
+		} else if model.IsDeleted(err) {
+			if hasSkipped, skipErr := f.skipDeletedEvents(); hasSkipped || skipErr != nil {
+				err = skipErr
+			}
 		}
 		if err != nil {
 			return api.AsError(err, api.CodeFailedPrecondition)
@@ -87,14 +93,14 @@ func (f *fold) awaitState(ctx context.Context, condition func(*model.State) bool
 
 func (f *fold) newRequest() api.ReadEventsRequest {
 	return api.ReadEventsRequest{
-		Realm: f.config.Realm, After: f.cursor, Stale: true, FoundingID: new(api.CurrentFounding),
+		Realm: f.config.Realm, After: f.cursor, Stale: true, History: api.CurrentHistory,
 		Filter: api.Filter{StreamPrefix: model.StreamPrefix(f.config.Realm)},
 	}
 }
 
 func (f *fold) applyPage(page api.EventPage) error {
 	for _, event := range page.Events {
-		if err := f.current.State.Apply(event); errors.Is(err, codec.ErrNewerFormat) {
+		if err := f.current.State.Apply(event); errors.Is(err, bincodec.ErrNewerFormat) {
 			return fmt.Errorf("event %d of stream %q: %w; upgrade this node", event.Version, event.Stream, err)
 		} else if err != nil {
 			f.malformedLog.Do(func() { model.ReportMalformed(event, err) })
@@ -118,6 +124,9 @@ func (f *fold) awaitEvent(ctx context.Context) error {
 		request = f.newRequest()
 		if f.unsavedCount >= minCheckpointEvents+checkpointEventsPerItem*(len(state.Wants)+len(state.Runs)) {
 			checkpoint, f.unsavedCount = f.current.Encode(), 0
+			if err := state.CheckInvariants(); err != nil {
+				slog.Error("the build state violates an invariant", "position", state.Position, "error", err)
+			}
 		}
 	}); err != nil {
 		return err
@@ -149,12 +158,14 @@ func (f *fold) loadCheckpoint(ctx context.Context) error {
 	}
 	if err == nil {
 		page, readErr := f.config.Store.ReadEvents(ctx, api.ReadEventsRequest{
-			Realm: f.config.Realm, After: api.Cursor(saved.State.Position) - 1, Limit: 1, FoundingID: new(api.CurrentFounding),
+			Realm: f.config.Realm, After: api.Cursor(saved.State.Position) - 1, Limit: 1, History: api.CurrentHistory,
 		})
-		if api.IsTransient(readErr) {
+		switch {
+		case model.IsDeleted(readErr):
+			err = fs.ErrNotExist
+		case api.IsTransient(readErr):
 			return readErr
-		}
-		if len(page.Events) == 0 || !saved.EndsWith(page.Events[0]) {
+		case len(page.Events) == 0 || !saved.EndsWith(page.Events[0]):
 			err = errors.New("its last event is not in the realm's log")
 		}
 	}
@@ -166,5 +177,28 @@ func (f *fold) loadCheckpoint(ctx context.Context) error {
 	}
 	f.current, f.cursor = saved, api.Cursor(saved.State.Position)
 	f.malformedLog.First, f.malformedLog.Interval = 100, time.Second
+	if _, err := f.skipDeletedEvents(); err != nil {
+		f.current.State = nil
+		return err
+	}
 	return nil
+}
+
+// skipDeletedEvents continues from the state that retention has kept, if that is ahead of the current one.
+func (f *fold) skipDeletedEvents() (hasSkipped bool, _ error) {
+	if f.config.ReadBuildState == nil {
+		return false, nil
+	}
+	floor, encoded, err := f.config.ReadBuildState()
+	if err != nil {
+		return false, api.Errorf(api.CodeUnavailable, "read the build state at position %d: %v", floor, err)
+	}
+	if floor <= max(f.current.State.Position, f.floor) {
+		return false, nil
+	}
+	kept, err := model.DecodeCheckpoint(encoded)
+	if err == nil {
+		f.current, f.floor, f.cursor = kept, floor, api.Cursor(max(floor, kept.State.Position))
+	}
+	return err == nil, err
 }

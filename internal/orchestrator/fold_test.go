@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // countingStore counts the events that replays return.

@@ -36,10 +36,12 @@ func (q *query) editCatalog(isDryRun bool, change func(*catalogEdit) error) erro
 		if err != nil || len(edit.batch.Appends()) == 0 {
 			return err
 		}
-		if err = edit.addCatalog(catalog.Version); err != nil || isDryRun {
+		err = edit.addCatalog(catalog.Version)
+		if err != nil || isDryRun {
 			return err
 		}
-		if err = q.appendBatch(edit.batch); api.CodeOf(err) != api.CodeWrongExpectedVersion {
+		err = q.appendBatch(edit.batch)
+		if api.CodeOf(err) != api.CodeWrongExpectedVersion {
 			return err
 		}
 	}
@@ -59,14 +61,27 @@ func (e *catalogEdit) addCatalog(expected api.Version) error {
 	return nil
 }
 
-func (e *catalogEdit) defineJob(reader model.Reader, spec *jobspec.Spec) error {
-	if current := e.jobs[spec.Name]; current != nil && bytes.Equal(model.Encode(current.Info.Job), model.Encode(spec.Job)) {
-		return nil
+// defineJob keeps a request for a rebuild while the code version stays, because a site may not have imported it yet.
+func (e *catalogEdit) defineJob(reader model.Reader, defined model.JobDefined) error {
+	spec, err := jobspec.Compile(defined.Job)
+	if err != nil {
+		return err
 	}
-	stream := model.KindJob.Stream(e.realm, spec.Name)
+	if current := e.jobs[spec.Name]; current != nil {
+		info := model.NewJobInfo(defined, e.realm, current.Info.Version)
+		defined.RebuildRequested = defined.RebuildRequested || current.Info.RebuildRequested && current.Info.CodeVersion == info.CodeVersion
+		info.UpdatedAt, info.RebuildRequested = current.Info.UpdatedAt, defined.RebuildRequested
+		if bytes.Equal(model.Encode(current.Info), model.Encode(info)) {
+			return nil
+		}
+	}
+	stream, eventType := model.KindJob.Stream(e.realm, spec.Name), model.TypeJobDefined
+	if spec.NeedsFormatV2() {
+		eventType = model.TypeJobDefinedV2
+	}
 	last, _, err := reader.ReadEvent(stream, api.StreamEnd)
-	e.jobs[spec.Name] = &model.Job{Spec: spec, Info: api.JobInfo{Job: spec.Job, Realm: e.realm, Version: last.Version + 1}}
-	e.batch.Add(stream, last.Version, model.TypeJobDefined, spec.Job)
+	e.jobs[spec.Name] = &model.Job{Spec: spec, Info: model.NewJobInfo(defined, e.realm, last.Version+1)}
+	e.batch.Add(stream, last.Version, eventType, defined)
 	return err
 }
 
@@ -86,14 +101,28 @@ func (e *catalogEdit) checkOverlaps(spec *jobspec.Spec) error {
 
 // ApplyJobs implements api.Builds.
 func (o *Orchestrator) ApplyJobs(ctx context.Context, request api.ApplyJobsRequest) (api.JobList, error) {
-	specs, err := compileJobs(request.Jobs, o.config.Realm)
+	jobs, codeHash, err := assignCode(request)
+	if err != nil {
+		return api.JobList{}, err
+	}
+	specs, err := compileJobs(jobs, o.config.Realm)
 	if err != nil {
 		return api.JobList{}, err
 	}
 	q, stored := o.newQuery(ctx), make([]api.JobInfo, len(specs))
+	if slices.ContainsFunc(specs, (*jobspec.Spec).HasZonedRange) {
+		if _, err := q.checkZoneSupport(o.config.Realm); err != nil {
+			return api.JobList{}, err
+		}
+	}
+	for _, spec := range specs {
+		if err := q.checkJobSupport(spec, codeHash); err != nil {
+			return api.JobList{}, err
+		}
+	}
 	err = q.editCatalog(request.DryRun, func(edit *catalogEdit) error {
 		for index, spec := range specs {
-			if err := edit.defineJob(q.reader, spec); err != nil {
+			if err := edit.defineJob(q.reader, model.JobDefined{Job: spec.Job}); err != nil {
 				return err
 			}
 			stored[index] = edit.jobs[spec.Name].Info
@@ -103,7 +132,10 @@ func (o *Orchestrator) ApplyJobs(ctx context.Context, request api.ApplyJobsReque
 				return err
 			}
 		}
-		return nil
+		if codeHash == "" || request.DryRun {
+			return nil
+		}
+		return q.storeCode(codeHash, request.Code)
 	})
 	for index := 0; err == nil && !request.DryRun && index < len(stored); index++ {
 		event, _, readErr := q.reader.ReadEvent(model.KindJob.Stream(o.config.Realm, stored[index].Name), stored[index].Version)
@@ -134,8 +166,8 @@ func (o *Orchestrator) DeleteJob(ctx context.Context, request api.JobRequest) (d
 	}
 	q, stream := o.newQuery(ctx), model.KindJob.Stream(o.config.Realm, name)
 	err = q.editCatalog(false, func(edit *catalogEdit) (err error) {
-		deleted.Realm = realm
-		if deleted.Job, deleted.Version, err = model.ReadLatest[api.Job](q.reader, stream, model.TypeJobDefined); err != nil {
+		deleted, err = q.reader.ReadLastDefinition(edit.realm, name)
+		if err != nil {
 			return err
 		}
 		if deleted.Name == "" || realm != edit.realm {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/scheduler"
@@ -63,7 +63,7 @@ func TestFailoversAndOutagesCostNoLease(t *testing.T) {
 	})
 }
 
-func TestSilenceDoesNotCountWhileTheStoreRefusesAppends(t *testing.T) {
+func TestLeaseDoesNotElapseWhileTheStoreRefusesAppends(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		site.applyJobs(newJob("a/{n}"))
 		site.setJobDuration(10 * time.Second)
@@ -101,7 +101,7 @@ func TestIdleRealmAppendsNothing(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		linkRealms(site, startRealm(t, "hq"))
 		advanceTime(time.Minute)
-		require.EqualValues(t, 1, site.countEvents(), "a realm without builds has only its founding event")
+		require.EqualValues(t, 1, site.countEvents(), "a realm without builds has only its bootstrap event")
 		site.applyJobs(newJob("a/{n}"))
 		site.startWorker("w", 1)
 		site.build("site/a/1")

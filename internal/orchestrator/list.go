@@ -10,14 +10,16 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
-// maxExaminedEntries bounds the work for one page when the filter rejects most entries.
-const maxExaminedEntries = 5_000
+// maxPageCost bounds query.cost for one page when the filter rejects most entries.
+const maxPageCost = 8_000
 
 // listEntry is a candidate for a list. Its token resumes the scan after it.
 type listEntry struct {
 	name, token string
-	// first is the first event of the item's stream, if the scan has read it.
-	first *api.Event
+	// event is the first or the sealing event of the item's stream, if the scan has read one.
+	event *api.Event
+	// isExcluded is true if the entry only advances the token.
+	isExcluded bool
 }
 
 type entryScan = iter.Seq2[listEntry, error]
@@ -82,38 +84,40 @@ func (f listFields) matchesExceptState(request api.BuildListRequest) bool {
 
 // excludesEntry reports whether the scan alone shows that the filter rejects entry.
 func (l listing[T]) excludesEntry(entry listEntry, request api.BuildListRequest) bool {
-	if request.Source == model.SourceUser && strings.HasPrefix(entry.name, model.GeneratedIDPrefix) {
+	if entry.isExcluded || request.Source == model.SourceUser && strings.HasPrefix(entry.name, model.GeneratedIDPrefix) {
 		return true
 	}
 	hasFilter := !listFields{}.matchesExceptState(request)
-	return hasFilter && entry.first != nil && l.readFirstFields != nil && !l.readFirstFields(*entry.first).matchesExceptState(request)
+	return hasFilter && entry.event != nil && entry.event.Version == 0 && l.readFirstFields != nil && !l.readFirstFields(*entry.event).matchesExceptState(request)
 }
 
 // readPage lists one realm after another. A page token is REALM:TOKEN.
 func (l listing[T]) readPage(q *query, request api.BuildListRequest) (items []T, next string, err error) {
 	realms, err := q.resolveRealms(request.Realm)
-	if err = cmp.Or(l.validateRequest(request), err); err != nil {
+	err = cmp.Or(l.validateRequest(request), err)
+	if err != nil {
 		return nil, "", err
 	}
 	firstRealm, firstToken, _ := strings.Cut(request.After, ":")
 	tokens := map[string]string{firstRealm: firstToken}
-	items, examinedCount := []T{}, 0
+	items = []T{}
 	for _, realm := range slices.DeleteFunc(realms, func(realm string) bool { return realm < firstRealm }) {
 		for entry, err := range l.scan(realm, tokens[realm]) {
 			if err != nil {
 				return nil, "", err
 			}
-			if examinedCount++; examinedCount > maxExaminedEntries || len(items) == cmp.Or(request.Limit, api.DefaultBuildListLimit) {
+			q.cost++
+			if q.cost > maxPageCost && next != "" || len(items) == cmp.Or(request.Limit, api.DefaultBuildListLimit) {
 				return items, next, nil
 			}
 			next = realm + ":" + entry.token
 			if l.excludesEntry(entry, request) {
 				continue
 			}
-			q.scannedEvent = entry.first
+			q.scannedEvent = entry.event
 			if item, _, err := l.describe(q, realm, entry.name); err == nil && l.readFields(item).matchesFilter(request) {
 				items = append(items, item)
-			} else if err != nil && !isAbsent(err) {
+			} else if err != nil && !isAbsent(err) && !model.IsNotExported(err) && !model.IsDeleted(err) {
 				return nil, "", err
 			}
 		}
@@ -124,7 +128,7 @@ func (l listing[T]) readPage(q *query, request api.BuildListRequest) (items []T,
 func (q *query) resolveRealms(selector string) ([]string, error) {
 	if selector != api.AllRealms {
 		realm := cmp.Or(selector, q.config.Realm)
-		_, err := q.reader.Exists(model.EpochStream(realm))
+		_, err := q.isFiltered(realm)
 		return []string{realm}, cmp.Or(api.ValidateRealm(realm), err)
 	}
 	topology, err := q.readTopology()

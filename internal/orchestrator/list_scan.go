@@ -2,9 +2,11 @@ package orchestrator
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -33,52 +35,120 @@ func (q *query) scanStreams(kind model.Kind, realm, namePrefix, after string) en
 	}
 }
 
-// scanByCreation yields the IDs of the items whose first event has eventType,
-// newest first. If listOpen is not nil it returns the only candidates of the
-// local realm, so that the scan skips the history.
-func (q *query) scanByCreation(kind model.Kind, eventType string, listOpen func(*model.State) []model.Header) func(realm, after string) entryScan {
+// itemScan yields the wants, runs, taints or backfills of one realm in descending order of positions, which are its tokens.
+type itemScan struct {
+	*query
+	kind  model.Kind
+	realm string
+	// before is the position of the last entry of the previous page, or 0.
+	before api.Position
+	yield  func(listEntry, error) bool
+}
+
+func (q *query) scanItems(kind model.Kind, visit func(itemScan) error) func(realm, after string) entryScan {
 	return func(realm, after string) entryScan {
 		return func(yield func(listEntry, error) bool) {
 			before, err := strconv.ParseUint(cmp.Or(after, "0"), 10, 64)
-			visit := func(header model.Header, first *api.Event) bool {
-				isListed := before > 0 && uint64(header.Position) >= before
-				return isListed || yield(listEntry{header.ID, strconv.FormatUint(uint64(header.Position), 10), first}, nil)
-			}
-			switch {
-			case err != nil:
-				err = describeInvalidToken(after)
-			case listOpen != nil && realm == q.config.Realm:
-				err = q.visitOpenItems(listOpen, visit)
-			default:
-				err = q.visitFirstEvents(api.ReadEventsRequest{
-					Realm: realm, After: api.Cursor(before), FoundingID: new(api.CurrentFounding),
-					Backward: true, Stale: true, Limit: 2 * api.DefaultBuildListLimit,
-					Filter: api.Filter{StreamPrefix: kind.Stream(realm, ""), Types: []string{eventType}},
-				}, visit)
-			}
 			if err != nil {
+				err = describeInvalidToken(after)
+			} else {
+				err = visit(itemScan{query: q, kind: kind, realm: realm, before: api.Position(before), yield: yield})
+			}
+			if err != nil && !errors.Is(err, errScanStopped) {
 				yield(listEntry{}, err)
 			}
 		}
 	}
 }
 
-func (q *query) visitOpenItems(listOpen func(*model.State) []model.Header, visit func(model.Header, *api.Event) bool) error {
-	var headers []model.Header
-	err := q.withState(q.config.Realm, func(state *model.State) { headers = listOpen(state) })
-	slices.SortFunc(headers, func(first, second model.Header) int { return cmp.Compare(second.Position, first.Position) })
-	for _, header := range headers {
-		if !visit(header, nil) {
-			break
+// scanByEventType yields the items that have an event of eventType, which starts or seals their streams, latest first.
+func (q *query) scanByEventType(kind model.Kind, eventType string) func(realm, after string) entryScan {
+	return q.scanItems(kind, func(scan itemScan) error {
+		return scan.visitEvents(eventType, model.PositionRange{}, func(event api.Event) error { return scan.yieldEvent(event, false) })
+	})
+}
+
+// scanOpenItems yields the items that have not ended, newest first. Their streams start with createdType.
+func (q *query) scanOpenItems(kind model.Kind, createdType string, listOpen func(*model.State) []model.Header) func(realm, after string) entryScan {
+	return q.scanItems(kind, func(scan itemScan) error {
+		if scan.realm == q.config.Realm {
+			return scan.visitLocalOpenItems(listOpen)
 		}
+		return scan.visitMirroredOpenItems(createdType)
+	})
+}
+
+// errScanStopped says that the consumer of an itemScan needs no further entry.
+var errScanStopped = errors.New("the scan was stopped")
+
+func (s itemScan) yieldEntry(entry listEntry, position api.Position) error {
+	entry.token = strconv.FormatUint(uint64(position), 10)
+	if !s.yield(entry, nil) {
+		return errScanStopped
+	}
+	return nil
+}
+
+func (s itemScan) yieldEvent(event api.Event, isExcluded bool) error {
+	_, id := model.SplitStream(event.Stream)
+	isMalformed := event.Version > 0 && !event.Seal
+	return s.yieldEntry(listEntry{name: id, event: &event, isExcluded: isExcluded || isMalformed}, event.Position)
+}
+
+func (s itemScan) visitLocalOpenItems(listOpen func(*model.State) []model.Header) error {
+	var headers []model.Header
+	err := s.withState(s.realm, func(state *model.State) { headers = listOpen(state) })
+	headers = slices.DeleteFunc(headers, func(header model.Header) bool { return s.before > 0 && header.Position >= s.before })
+	slices.SortFunc(headers, func(first, second model.Header) int { return cmp.Compare(second.Position, first.Position) })
+	for index := 0; err == nil && index < len(headers); index++ {
+		err = s.yieldEntry(listEntry{name: headers[index].ID}, headers[index].Position)
 	}
 	return err
 }
 
-func (q *query) visitFirstEvents(request api.ReadEventsRequest, visit func(model.Header, *api.Event) bool) error {
-	for event, err := range api.ReplayEvents(q.ctx, q.config.Store, request) {
-		_, id := model.SplitStream(event.Stream)
-		if err != nil || event.Version == 0 && !visit(model.Header{ID: id, Position: event.Position}, &event) {
+// visitMirroredOpenItems reads the ranges that the realm last listed, and what follows them. Without a listing that is its whole log.
+func (s itemScan) visitMirroredOpenItems(createdType string) error {
+	listed, _, err := model.ReadLatest[model.OpenItemsListed](s.reader, model.OpenItemsStream(s.realm), model.TypeOpenItemsListed)
+	if err != nil && !model.IsNotExported(err) {
+		return err
+	}
+	for _, positions := range slices.Backward(append(listed.Ranges[s.kind], model.PositionRange{First: listed.Position + 1})) {
+		if err := s.visitEvents(createdType, positions, func(event api.Event) error {
+			hasEnded, err := s.reader.IsSealed(event.Stream)
+			if err != nil {
+				return err
+			}
+			return s.yieldEvent(event, hasEnded)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitEvents calls visit for the events of eventType within positions, latest first. A Last of 0 is no bound.
+func (s itemScan) visitEvents(eventType string, positions model.PositionRange, visit func(api.Event) error) error {
+	end, limit := s.before, api.Position(2*api.DefaultBuildListLimit)
+	if positions.Last > 0 && (end == 0 || positions.Last < end) {
+		end = positions.Last + 1
+	}
+	if end > 0 && end <= positions.First {
+		return nil
+	} else if end > 0 {
+		limit = min(limit, end-positions.First)
+	}
+	var since time.Time
+	if s.realm == s.config.Realm && s.config.ReadListStart != nil {
+		since = s.config.ReadListStart()
+	}
+	for event, err := range api.ReplayEvents(s.ctx, s.config.Store, api.ReadEventsRequest{
+		Realm: s.realm, After: api.Cursor(end), History: api.CurrentHistory, Backward: true, Stale: true, Limit: int(limit),
+		Filter: api.Filter{Types: []string{eventType}, StreamPrefix: s.kind.Stream(s.realm, ""), Since: since},
+	}) {
+		if err != nil || event.Position < positions.First {
+			return model.IgnoreDeleted(err)
+		}
+		if err := visit(event); err != nil {
 			return err
 		}
 	}

@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/scheduler"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 const (
@@ -42,6 +42,12 @@ type Config struct {
 	// HeartbeatInterval, LeaseTimeout and TrustedRealms are as in scheduler.Config.
 	HeartbeatInterval, LeaseTimeout time.Duration
 	TrustedRealms                   []string
+	// AreExported is as in scheduler.Environment.
+	AreExported func(realm string, partitions []string) (bool, error)
+	// ReadBuildState returns the last position that retention has deleted, and the encoded model.Checkpoint of that prefix. It may be nil.
+	ReadBuildState func() (api.Position, []byte, error)
+	// ReadListStart returns the commit time from which lists of the own realm include ended items. It may be nil.
+	ReadListStart func() time.Time
 	// FS and Directory hold a checkpoint, which is derived and may be deleted.
 	FS        vfs.FS
 	Directory string
@@ -51,6 +57,8 @@ type Config struct {
 type Orchestrator struct {
 	config Config
 	fold   *fold
+	// sourceChecker is guarded by the lock of fold.
+	sourceChecker sourceChecker
 	// createdAt is the origin of the scheduler's monotonic time.
 	createdAt time.Time
 }
@@ -59,7 +67,10 @@ var _ api.Builds = (*Orchestrator)(nil)
 
 // New returns an Orchestrator. It does no I/O.
 func New(config Config) *Orchestrator {
-	return &Orchestrator{config: config, fold: &fold{config: config, lock: semaphore.NewWeighted(1)}, createdAt: time.Now()}
+	return &Orchestrator{
+		config: config, fold: &fold{config: config, lock: semaphore.NewWeighted(1)}, createdAt: time.Now(),
+		sourceChecker: sourceChecker{store: config.Store, checks: make(map[string]sourceCheck)},
+	}
 }
 
 func (o *Orchestrator) newSchedulerConfig() scheduler.Config {
@@ -79,6 +90,7 @@ func (o *Orchestrator) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { repeatStep(ctx, o.followLog) })
 	repeatStep(ctx, o.scheduleWhileLeader)
+	o.sourceChecker.group.Wait()
 	group.Wait()
 	return nil
 }
@@ -128,7 +140,8 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) error {
 	var pollTimer <-chan time.Time
 	for ; isLeader; isLeader, leadershipChanged = o.config.Leadership() {
 		stateChanged, err := o.runRound(ctx, planner)
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		err = errors.Join(err, ctx.Err())
+		if err != nil {
 			return err
 		}
 		if stateChanged == nil {
@@ -153,8 +166,14 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) error {
 // runRound plans and appends one round. If there was nothing to do, it returns a channel that the next event closes.
 func (o *Orchestrator) runRound(ctx context.Context, planner *scheduler.Scheduler) (stateChanged <-chan struct{}, err error) {
 	var decisions []*scheduler.Decision
-	err = o.fold.withState(ctx, func(*model.State) {
-		if decisions = planner.Plan(o.newEnvironment(ctx)); len(decisions) == 0 && !planner.HasBacklog() {
+	var stateErr error
+	err = o.fold.withState(ctx, func(state *model.State) {
+		if !planner.Observes(state) {
+			stateErr = api.Errorf(api.CodeUnavailable, "the build state was replaced, because retention had passed it")
+			return
+		}
+		decisions = planner.Plan(o.newEnvironment(ctx))
+		if len(decisions) == 0 && !planner.HasBacklog() {
 			stateChanged = o.fold.applied.Changed()
 		}
 	})
@@ -169,7 +188,7 @@ func (o *Orchestrator) runRound(ctx context.Context, planner *scheduler.Schedule
 			planner.Complete(decision, results[index], errs[index], time.Since(o.createdAt))
 		}
 	})
-	return stateChanged, err
+	return stateChanged, errors.Join(err, stateErr)
 }
 
 func (o *Orchestrator) newEnvironment(ctx context.Context) scheduler.Environment {
@@ -180,6 +199,18 @@ func (o *Orchestrator) newEnvironment(ctx context.Context) scheduler.Environment
 			ctx, cancel := context.WithTimeout(ctx, schedulerReadTimeout)
 			defer cancel()
 			return o.config.Store.ReadStream(ctx, request)
+		},
+		AreExported: o.config.AreExported,
+		ReadEvents: func(request api.ReadEventsRequest) (api.EventPage, error) {
+			ctx, cancel := context.WithTimeout(ctx, schedulerReadTimeout)
+			defer cancel()
+			return o.config.Store.ReadEvents(ctx, request)
+		},
+		CheckSources: func(partition string, filters []api.Filter) (bool, error) {
+			return o.sourceChecker.pollCheck(ctx, partition, filters)
+		},
+		ListStreams: func(request api.ListStreamsRequest) (api.StreamList, error) {
+			return o.config.Store.ListStreams(ctx, request)
 		},
 		ReadTopology: func() (model.Topology, error) { return o.readStaleTopology(ctx) },
 	}

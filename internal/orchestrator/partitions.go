@@ -14,10 +14,10 @@ import (
 
 func describePartition(q *query, realm, path string) (api.Partition, string, error) {
 	name := realm + "/" + path
-	head, err := q.reader.ReadPartition(name)
+	head, err := q.readHeadWithStaleness(name)
 	return api.Partition{
-		Partition: name, State: head.State, Job: head.Job, RunID: head.RunID,
-		Output: head.Output, Message: head.Message, UpdatedAt: head.Time, Inputs: head.Inputs,
+		Partition: name, State: head.State, Job: head.Job, RunID: head.RunID, CodeVersion: head.CodeVersion,
+		Output: head.Output, Message: head.Message, UpdatedAt: head.Time, Inputs: head.Inputs, OmittedInputs: head.OmittedInputs,
 	}, "", err
 }
 
@@ -48,6 +48,9 @@ func (q *query) findJobName(name string) (string, error) {
 		return "", err
 	}
 	if job == nil {
+		if isFiltered, err := q.isFiltered(partition.Realm(name)); isFiltered || err != nil {
+			return "", err // The job may be one that is not exported.
+		}
 		return "", api.Errorf(api.CodeNotFound, "%s", model.DescribeMissingJob(name))
 	}
 	return job.Info.Name, nil
@@ -63,11 +66,18 @@ func (q *query) appendConsumers(consumers []api.Instance, realm, runID string, m
 		}
 		return len(consumers) < maxCount, err
 	}
+	err := q.visitConsumers(realm, runID, visit)
+	return consumers, err
+}
+
+// visitConsumers is model.Reader.VisitConsumers for realm and then for the local realm.
+func (q *query) visitConsumers(realm, runID string, visit func(api.Instance, api.Version) (bool, error)) error {
 	err := q.reader.VisitConsumers(realm, runID, 0, visit)
-	if err == nil && realm != q.config.Realm {
+	// A realm exports the consumers of its instances only with its whole log.
+	if (err == nil || model.IsNotExported(err)) && realm != q.config.Realm {
 		err = q.reader.VisitConsumers(q.config.Realm, runID, 0, visit)
 	}
-	return consumers, err
+	return err
 }
 
 // GetOutput implements api.Builds.
@@ -76,17 +86,26 @@ func (o *Orchestrator) GetOutput(ctx context.Context, request api.PartitionReque
 		return api.OutputContent{}, err
 	}
 	q := o.newQuery(ctx)
-	head, err := q.reader.ReadPartition(request.Partition)
-	if err == nil && head.State != api.PartitionBuilt {
+	head, err := q.readHeadWithStaleness(request.Partition)
+	hasInstance := head.State == api.PartitionBuilt || head.State == api.PartitionStale
+	if err == nil && !hasInstance && request.LastGood {
+		head.PartitionRecord, _, err = model.ReadLatest[model.PartitionRecord](q.reader, model.PartitionStream(request.Partition), model.TypePartitionBuilt)
+		hasInstance = head.RunID != ""
+	}
+	if err == nil && !hasInstance {
 		message, statusErr := q.addLastContact(fmt.Sprintf("partition %q has no current output, because it is %s", request.Partition, head.State), request.Partition)
 		err = cmp.Or[error](statusErr, api.Errorf(api.CodeNotFound, "%s", message))
 	}
 	content := api.OutputContent{Instance: api.Instance{Partition: request.Partition, RunID: head.RunID}}
+	if head.State != api.PartitionBuilt {
+		content.Outdated = head.State
+	}
 	if err != nil || head.Output == nil {
 		return content, err
 	}
 	var data bytes.Buffer
-	if content.Output = *head.Output; content.URI == "" {
+	content.Output = *head.Output
+	if content.URI == "" {
 		err = q.reader.CopyOutput(&data, content.Instance, content.Output)
 	}
 	content.Data = data.Bytes()
@@ -112,7 +131,7 @@ func (o *Orchestrator) ListPartitions(ctx context.Context, request api.BuildList
 	}
 	list.Partitions, list.Next, err = listing[api.Partition]{
 		kind: model.KindPartition, hasJob: true, hasPartition: true, describe: describePartition,
-		states: formatStates(api.PartitionMissing, api.PartitionBuilding, api.PartitionBuilt, api.PartitionFailed, api.PartitionTainted),
+		states: formatStates(api.PartitionMissing, api.PartitionBuilding, api.PartitionBuilt, api.PartitionFailed, api.PartitionTainted, api.PartitionStale),
 		scan: func(realm, after string) entryScan {
 			return q.scanStreams(model.KindPartition, realm, pathPrefix, after)
 		},

@@ -1,15 +1,17 @@
 package orchestrator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"strings"
 
-	"github.com/google/uuid"
-
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
+
+// inputsPerRead is the count of inputs that cost as much to expand or decode as one read of a stream.
+const inputsPerRead = 10
 
 // query serves one request. Its first read of each realm is linearizable, so
 // the stale reads that follow on the same node are at least as current.
@@ -20,13 +22,21 @@ type query struct {
 	// confirmedRealms have had their first read.
 	confirmedRealms map[string]bool
 	remoteStates    map[string]*model.State
-	// scannedEvent is the first event of a stream, which a list has read already.
+	// scannedEvent is the first or the sealing event of a stream, which a list has read already.
 	scannedEvent *api.Event
+	// heads caches the partitions that diagnosePartition has read.
+	heads map[string]model.PartitionHead
+	// latestJobs caches listLatestJobs.
+	latestJobs map[string]model.JobSet
+	// cost counts the reads of streams so far, and other work of about that size.
+	cost int
 }
 
 func (o *Orchestrator) newQuery(ctx context.Context) *query {
-	q := &query{Orchestrator: o, ctx: ctx, confirmedRealms: make(map[string]bool), remoteStates: make(map[string]*model.State)}
+	q := &query{Orchestrator: o, ctx: ctx, confirmedRealms: make(map[string]bool), remoteStates: make(map[string]*model.State), heads: make(map[string]model.PartitionHead)}
+	q.latestJobs = make(map[string]model.JobSet)
 	q.reader = func(request api.ReadStreamRequest) (api.StreamPage, error) {
+		q.cost++
 		realm, _ := api.SplitStream(request.Stream)
 		request.Stale, q.confirmedRealms[realm] = q.confirmedRealms[realm], true
 		return o.config.Store.ReadStream(ctx, request)
@@ -34,12 +44,34 @@ func (o *Orchestrator) newQuery(ctx context.Context) *query {
 	return q
 }
 
+// readCachedHead is a model.HeadReader that reads each partition once. The head has no Inputs.
+func (q *query) readCachedHead(name string) (model.PartitionHead, error) {
+	if head, found := q.heads[name]; found {
+		return head, nil
+	}
+	head, err := q.reader.ReadPartition(name)
+	if err == nil {
+		head.Inputs = nil
+		q.heads[name] = head
+	}
+	return head, err
+}
+
 // confirmRealm makes the first read of realm, unless it has been made.
 func (q *query) confirmRealm(realm string) (err error) {
 	if !q.confirmedRealms[realm] {
-		_, err = q.reader.Exists(model.EpochStream(realm))
+		_, err = q.isFiltered(realm)
 	}
 	return err
+}
+
+// isFiltered reports whether realm exports only some of its build streams to the local realm.
+func (q *query) isFiltered(realm string) (bool, error) {
+	_, err := q.reader.Exists(model.EpochStream(realm))
+	if model.IsNotExported(err) {
+		return true, nil
+	}
+	return false, err
 }
 
 // readTopology confirms the local realm first, because a node that is behind or has an empty disk reports too few mirrors.
@@ -99,6 +131,10 @@ func (o *Orchestrator) splitReference(reference string) (realm, id string) {
 // readEnds returns the first and the last event of a want, run, taint or backfill.
 func (q *query) readEnds(kind model.Kind, realm, id string) (first, last api.Event, err error) {
 	stream := kind.Stream(realm, id)
+	if scanned := q.scannedEvent; scanned != nil && scanned.Stream == stream && scanned.Seal {
+		first, _, err = q.reader.ReadEvent(stream, 0)
+		return first, *scanned, err
+	}
 	last, found, err := q.reader.ReadEvent(stream, api.StreamEnd)
 	if err == nil && !found {
 		err = api.Errorf(api.CodeNotFound, "realm %q has no %s %.200q", realm, kind, id)
@@ -113,7 +149,7 @@ func (q *query) readEnds(kind model.Kind, realm, id string) (first, last api.Eve
 	return first, last, err
 }
 
-// describeMalformed converts the error of decoding a first event. What the fold skipped does not exist.
+// describeMalformed converts the error of decoding a first event. The fold skips such a stream, so the code is api.CodeNotFound.
 func describeMalformed(first api.Event, err error) error {
 	return api.Errorf(api.CodeNotFound, "stream %q starts with a malformed event: %v", first.Stream, err)
 }
@@ -135,19 +171,24 @@ func getItem[T any](q *query, describe describer[T], request api.GetRequest) (T,
 	}
 	// A transient error is returned, so that the client continues on another node.
 	next := api.ReadStreamRequest{Stream: openStream, Limit: 1, Wait: true}
-	for page := (api.StreamPage{}); !page.Sealed; next.From, next.Generation = new(page.LastVersion+1), new(page.Generation) {
-		if page, err = q.config.Store.ReadStream(q.ctx, next); err != nil {
+	for page := (api.StreamPage{}); !page.Sealed; next.From, next.History = new(page.LastVersion+1), page.History {
+		page, err = q.config.Store.ReadStream(q.ctx, next)
+		if err != nil {
 			return item, err
 		}
 	}
-	item, _, err = describe(q.newQuery(q.ctx), realm, id)
+	// The sealed stream can be that of a lost request with the same ID.
+	item, nextStream, err := describe(q.newQuery(q.ctx), realm, id)
+	if err == nil && nextStream != "" && nextStream != openStream {
+		return getItem(q.newQuery(q.ctx), describe, request)
+	}
 	return item, err
 }
 
 // resolveID validates the ID of a new want, taint or backfill, or generates one.
 func resolveID(id string) (string, error) {
 	if id == "" {
-		return uuid.NewString(), nil
+		return api.NewID(), nil
 	}
 	if strings.Contains(id, "/") || strings.HasPrefix(id, model.GeneratedIDPrefix) || id == "." || id == ".." {
 		return "", api.Errorf(api.CodeInvalidArgument, `id %.100q must not contain "/", start with %q, or be "." or ".."`, id, model.GeneratedIDPrefix)
@@ -161,6 +202,16 @@ func (q *query) createItem(kind model.Kind, id string, build func(*model.Batch))
 	batch := model.NewBatch(q.config.Realm, string(kind)+":"+id)
 	build(batch)
 	err := q.appendBatch(batch)
+	if api.CodeOf(err) == api.CodeEventIDExpired {
+		// Retention keeps the first event of an item that has not ended.
+		first, _, readErr := q.reader.ReadEvent(kind.Stream(q.config.Realm, id), 0)
+		if readErr != nil {
+			return err
+		}
+		if bytes.Equal(first.Data, batch.Appends()[0].Events[0].Data) {
+			return nil
+		}
+	}
 	if api.CodeOf(err) == api.CodeEventIDConflict || model.IsConflict(err) {
 		return api.Errorf(api.CodeEventIDConflict, "%s %q exists with other parameters; use another id", kind, id)
 	}
@@ -171,7 +222,7 @@ func (q *query) createItem(kind model.Kind, id string, build func(*model.Batch))
 func (q *query) cancelItem(build func(*model.Batch)) error {
 	batch := model.NewBatch(q.config.Realm, model.GenerateNonce())
 	build(batch)
-	if err := q.appendBatch(batch); api.CodeOf(err) != api.CodeStreamSealed {
+	if err := q.appendBatch(batch); !model.HasEnded(err) {
 		return err
 	}
 	return nil

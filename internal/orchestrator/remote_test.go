@@ -150,18 +150,18 @@ func TestRequestsOfARestoredRealmAreImportedOnce(t *testing.T) {
 	requireImportAfterLostEvents(t, 0, -time.Second)
 }
 
-func TestRequestsOfAnotherGenerationAreImportedDespiteEarlierCommitTimes(t *testing.T) {
-	requireImportAfterLostEvents(t, 1, 24*time.Hour)
+func TestRequestsOfAnotherHistoryAreImportedDespiteEarlierCommitTimes(t *testing.T) {
+	requireImportAfterLostEvents(t, 0x100, 24*time.Hour)
 }
 
 // requireImportAfterLostEvents gives the site the cursor of a lost event, whose commit time is timeOffset from now.
-func requireImportAfterLostEvents(t *testing.T, generation api.Generation, timeOffset time.Duration) {
+func requireImportAfterLostEvents(t *testing.T, history api.HistoryID, timeOffset time.Duration) {
 	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
 		site.applyJobs(newJob("a/{n}"))
 		hq.build("site/a/1")
 		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "site/a/1"})
 		site.requireIdle()
-		lost := model.StreamImported{Stream: model.KindOutbox.Stream("hq", "site"), Version: 50, Time: time.Now().Add(timeOffset), Generation: generation}
+		lost := model.ImportCursor{Stream: model.KindOutbox.Stream("hq", "site"), Version: 50, Time: time.Now().Add(timeOffset), History: history}
 		site.appendRaw(model.InboxStream("site"), api.NewEvent{Type: model.TypeStreamImported, Data: model.Encode(lost)})
 		hq.build("site/a/2")
 		require.Equal(t, []string{"site/a/1", "site/a/1", "site/a/2"}, site.readRuns().ListPartitions())

@@ -43,7 +43,7 @@ func TestRequestThatReusesTheIDOfALostOneFails(t *testing.T) {
 
 func TestWaitForARestoredRealmsTaintIncludesTheLocalCascade(t *testing.T) {
 	runWithHeadquarters(t, func(t *testing.T, hq, _ *testRealm, _ *atomic.Bool) {
-		lost := model.StreamImported{Stream: model.InvalidationStream("site"), Version: 50, Time: time.Now()}
+		lost := model.ImportCursor{Stream: model.InvalidationStream("site"), Version: 50, Time: time.Now()}
 		hq.appendRaw(model.InboxStream("hq"), api.NewEvent{Type: model.TypeStreamImported, Data: model.Encode(lost)})
 		hq.applyJobs(newSiteJob("forecast/{n}"), newJob("report/{n}", "@site/forecast/{n}"))
 		hq.build("hq/report/1")

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -23,12 +23,15 @@ func qualifyRunID(reference string) string {
 }
 
 func (q *query) readRun(realm, id string) (scheduled model.RunScheduled, first, last api.Event, err error) {
-	if first, last, err = q.readEnds(model.KindRun, realm, id); err != nil {
+	first, last, err = q.readEnds(model.KindRun, realm, id)
+	if err != nil {
 		return scheduled, first, last, err
 	}
-	if _, scheduled, err = model.DecodeFirst[model.RunScheduled](first, model.TypeRunScheduled); err != nil {
+	_, scheduled, err = model.DecodeFirst[model.RunScheduled](first, model.TypeRunScheduled)
+	if err != nil {
 		err = describeMalformed(first, err)
 	}
+	q.cost += len(scheduled.Inputs) / inputsPerRead
 	return scheduled, first, last, err
 }
 
@@ -125,19 +128,21 @@ func (o *Orchestrator) CancelRun(ctx context.Context, request api.CancelRequest)
 // ListRuns implements api.Builds.
 func (o *Orchestrator) ListRuns(ctx context.Context, request api.BuildListRequest) (list api.RunList, err error) {
 	q := o.newQuery(ctx)
-	var listOpen func(*model.State) []model.Header
-	if request.State == api.StateActive || !api.RunState(request.State).IsTerminal() {
-		listOpen = func(state *model.State) []model.Header { return listHeaders(state.Runs) }
+	endType := model.RunEndTypes[api.RunState(request.State)]
+	scan := q.scanByEventType(model.KindRun, cmp.Or(endType, model.TypeRunScheduled))
+	if request.State != "" && endType == "" {
+		scan = q.scanOpenItems(model.KindRun, model.TypeRunScheduled, func(state *model.State) []model.Header { return listHeaders(state.Runs) })
 	}
 	list.Runs, list.Next, err = listing[api.Run]{
 		kind: model.KindRun, hasJob: true, hasPartition: true, describe: describeRun,
 		states: formatStates(api.StateActive, api.RunScheduled, api.RunRunning, api.RunSucceeded, api.RunFailed, api.RunCanceled),
-		scan:   q.scanByCreation(model.KindRun, model.TypeRunScheduled, listOpen),
+		scan:   scan,
 		readFields: func(run api.Run) listFields {
 			return listFields{state: string(run.State), isActive: !run.State.IsTerminal(), job: run.Job, partition: run.Partition}
 		},
 		readFirstFields: func(first api.Event) listFields {
 			scheduled, _ := model.Decode[model.RunScheduled](first)
+			q.cost += len(scheduled.Inputs) / inputsPerRead
 			return listFields{job: scheduled.Job.Name, partition: scheduled.Partition}
 		},
 	}.readPage(q, request)

@@ -13,11 +13,13 @@ import (
 
 // CreateTaint implements api.Builds.
 func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintRequest) (api.Taint, error) {
-	created := model.TaintCreated{Partition: request.Partition, Reason: request.Reason, NoRebuild: request.NoRebuild}
+	q, owner := o.newQuery(ctx), partition.Realm(request.Partition)
+	partitions, zoneErr := q.resolveZone(request.Partition)
+	created := model.TaintCreated{Partition: partitions, Reason: request.Reason, NoRebuild: request.NoRebuild}
 	roots, rangeErr := created.ParseRoots()
 	id, err := resolveID(request.ID)
-	q, owner := o.newQuery(ctx), partition.Realm(request.Partition)
-	if err = cmp.Or(err, rangeErr, model.ValidateReason(request.Reason)); err == nil {
+	err = cmp.Or(err, zoneErr, rangeErr, model.ValidateReason(request.Reason))
+	if err == nil {
 		err = q.admitRequest(model.KindTaint, id, roots.At(0))
 	}
 	if err != nil {
@@ -25,7 +27,7 @@ func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintR
 	}
 	if request.DryRun {
 		preview := api.Taint{ID: request.ID, Realm: o.config.Realm, Partition: request.Partition, Reason: request.Reason, State: api.TaintPreview}
-		preview.Partitions, err = q.previewCascade(owner, roots)
+		preview.Partitions, err = q.previewCascade(owner, roots, !request.NoRebuild)
 		preview.Partitions, preview.PartitionsTruncated = truncateList(preview.Partitions, api.MaxListedTaintPartitions)
 		return preview, err
 	}
@@ -39,43 +41,49 @@ func (o *Orchestrator) CreateTaint(ctx context.Context, request api.CreateTaintR
 	return taint, describeReadBackError(id, err)
 }
 
-// previewCascade returns the built partitions among roots and those of realm and of the local realm that were built from them.
-func (q *query) previewCascade(realm string, roots partition.Range) (names []string, err error) {
-	var frontier []api.Instance
-	for index := range roots.Len() {
-		head, err := q.reader.ReadPartition(roots.At(index))
-		if err != nil {
-			return nil, err
-		}
-		if head.IsInstance(head.RunID) {
-			frontier = append(frontier, api.Instance{Partition: roots.At(index), RunID: head.RunID})
-		}
-	}
+// previewCascade returns the partitions of realm and of the local realm that a taint of roots would affect.
+func (q *query) previewCascade(realm string, roots partition.Range, rebuilds bool) (names []string, err error) {
+	var frontier []string
 	names = []string{}
-	visited := make(map[api.Instance]bool)
-	for ; err == nil && len(frontier) > 0 && len(names) <= api.MaxListedTaintPartitions; frontier = frontier[1:] {
-		if instance := frontier[0]; !visited[instance] {
-			visited[instance], names = true, append(names, instance.Partition)
-			frontier, err = q.appendConsumers(frontier, realm, instance.RunID, len(frontier)+api.MaxListedTaintPartitions)
+	isListed := make(map[string]bool)
+	visit := func(instance api.Instance, _ api.Version) (bool, error) {
+		head, err := q.reader.ReadPartition(instance.Partition)
+		if err != nil || isListed[instance.Partition] {
+			return true, err
 		}
+		record, err := q.reader.FindTaintedRecord(instance, head, rebuilds)
+		if record != nil {
+			isListed[instance.Partition] = true
+			names, frontier = append(names, instance.Partition), append(frontier, record.RunID)
+		}
+		return len(names) <= api.MaxListedTaintPartitions, err
+	}
+	for index := 0; err == nil && index < roots.Len(); index++ {
+		_, err = visit(api.Instance{Partition: roots.At(index)}, 0)
+	}
+	for ; err == nil && len(frontier) > 0 && len(names) <= api.MaxListedTaintPartitions; frontier = frontier[1:] {
+		err = q.visitConsumers(realm, frontier[0], visit)
 	}
 	return names, err
 }
 
-// readOwnerEnd returns the last event that the realm of partitions, which need not be mirrored, has for a taint or
-// backfill. The error has api.CodeEventIDConflict if that realm knows id for other partitions.
-func (q *query) readOwnerEnd(kind model.Kind, realm, id, partitions string) (last api.Event, found bool, err error) {
-	if last, found, err = q.reader.ReadEvent(kind.LocateAtOwner(realm, id, partitions), api.StreamEnd); isAbsent(err) {
+// readOwnerEnd returns the stream in which the owner of a taint or backfill records it, and its last event if it has been delivered.
+// The owner need not be mirrored. The error has api.CodeEventIDConflict for a model.Location.Conflict.
+func (q *query) readOwnerEnd(request model.Request) (stream string, last api.Event, isDelivered bool, err error) {
+	location, err := q.reader.LocateRequest(request)
+	switch {
+	case isAbsent(err):
 		err = nil
+	case location.Conflict != "":
+		err = api.Errorf(api.CodeEventIDConflict, "%s", location.Conflict)
+	case err == nil && location.IsDelivered:
+		last, isDelivered, err = q.reader.ReadEvent(location.Stream, api.StreamEnd)
 	}
-	if !found {
-		return last, false, err
-	}
-	conflict, err := q.reader.FindIDConflict(kind, realm, id, partitions)
-	if conflict != "" {
-		return api.Event{}, false, api.Errorf(api.CodeEventIDConflict, "%s", conflict)
-	}
-	return last, true, err
+	return location.Stream, last, isDelivered, err
+}
+
+func newTaintRequest(taint api.Taint) model.Request {
+	return model.Request{Kind: model.KindTaint, Origin: taint.Realm, ID: taint.ID, Partitions: taint.Partition, Time: taint.CreatedAt}
 }
 
 // describeListedTaint shows a taint whose ID conflicts at its owner as not delivered, so that it does not fail the list.
@@ -96,14 +104,18 @@ func describeTaint(q *query, realm, id string) (taint api.Taint, openStream stri
 	if _, rangeErr := created.ParseRoots(); err != nil || rangeErr != nil {
 		return taint, "", describeMalformed(first, cmp.Or(err, rangeErr))
 	}
-	openStream = model.KindTaint.LocateAtOwner(realm, id, created.Partition)
-	last, isDelivered, err := q.readOwnerEnd(model.KindTaint, realm, id, created.Partition)
 	taint = api.Taint{
 		ID: id, Realm: realm, Partition: created.Partition, Reason: created.Reason,
-		State: api.TaintPending, PendingDelivery: !isDelivered, Partitions: []string{}, CreatedAt: first.Time,
+		State: api.TaintPending, Partitions: []string{}, CreatedAt: first.Time,
 	}
+	openStream, last, isDelivered, err := q.readOwnerEnd(newTaintRequest(taint))
+	taint.PendingDelivery = !isDelivered
 	if last.Seal {
 		taint.State, openStream = api.TaintApplied, ""
+	}
+	if last.Seal && last.Type != model.TypeTaintApplied {
+		refused, _ := model.Decode[model.TaintRefused](last) // An admin can seal the stream with any event.
+		taint.State, taint.Message = api.TaintFailed, cmp.Or(refused.Message, model.FormatMessage("an event of type %q has sealed stream %q", last.Type, last.Stream))
 	}
 	return taint, openStream, err
 }
@@ -113,9 +125,12 @@ func (q *query) getTaint(request api.GetRequest) (api.Taint, error) {
 	if err != nil || taint.PendingDelivery {
 		return taint, err
 	}
-	ownerStream := model.KindTaint.LocateAtOwner(taint.Realm, taint.ID, taint.Partition)
+	ownerStream, _, _, err := q.readOwnerEnd(newTaintRequest(taint))
+	if err != nil {
+		return taint, err
+	}
 	if owner, _ := api.SplitStream(ownerStream); request.Wait && owner != q.config.Realm {
-		if err := q.awaitLocalCascade(owner); err != nil {
+		if err := q.awaitLocalCascade(owner, taint); err != nil {
 			return taint, err
 		}
 	}
@@ -132,7 +147,7 @@ func (q *query) getTaint(request api.GetRequest) (api.Taint, error) {
 }
 
 // awaitLocalCascade blocks until the local realm has tainted what it built from the instances that the mirror of origin shows as tainted.
-func (q *query) awaitLocalCascade(origin string) error {
+func (q *query) awaitLocalCascade(origin string, taint api.Taint) error {
 	last, found, err := q.reader.ReadEvent(model.InvalidationStream(origin), api.StreamEnd)
 	if !found {
 		return err
@@ -140,6 +155,9 @@ func (q *query) awaitLocalCascade(origin string) error {
 	var openIDs []string
 	if err := q.fold.awaitState(q.ctx, func(state *model.State) bool {
 		openIDs = slices.Collect(maps.Keys(state.Taints))
+		if taint.Realm == q.config.Realm {
+			return state.OutgoingTaints[taint.ID] == nil
+		}
 		imported, found := state.Imports[last.Stream]
 		// After a restore of origin, the cursor can name a lost event that has a higher version.
 		return found && imported.Version >= last.Version && !imported.Time.Before(last.Time)
@@ -161,8 +179,8 @@ func (o *Orchestrator) ListTaints(ctx context.Context, request api.BuildListRequ
 	q := o.newQuery(ctx)
 	list.Taints, list.Next, err = listing[api.Taint]{
 		kind: model.KindTaint, hasPartition: true, describe: describeListedTaint,
-		states: formatStates(api.TaintPending, api.TaintApplied),
-		scan:   q.scanByCreation(model.KindTaint, model.TypeTaintCreated, nil),
+		states: formatStates(api.TaintPending, api.TaintApplied, api.TaintFailed),
+		scan:   q.scanByEventType(model.KindTaint, model.TypeTaintCreated),
 		readFields: func(taint api.Taint) listFields {
 			return listFields{state: string(taint.State), partition: taint.Partition}
 		},

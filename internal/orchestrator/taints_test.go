@@ -216,7 +216,8 @@ func TestTaintStepWithAnUnknownOutcomeCreatesOneRebuildWant(t *testing.T) {
 					if !buildtest.HasEventType(appends, model.TypePartitionTainted) {
 						return commit()
 					}
-					if site.store.Intercept(nil); commitDelay == 0 {
+					site.store.Intercept(nil)
+					if commitDelay == 0 {
 						_, _ = commit()
 					} else {
 						time.AfterFunc(commitDelay, func() { _, _ = commit() })

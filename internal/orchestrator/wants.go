@@ -19,7 +19,8 @@ func (o *Orchestrator) CreateWant(ctx context.Context, request api.CreateWantReq
 		err = api.Errorf(api.CodeInvalidArgument, "ttl %s is negative", request.TTL)
 	}
 	q := o.newQuery(ctx)
-	if err = cmp.Or(err, partition.Validate(request.Partition), jobspec.ValidatePriority(request.Priority)); err == nil {
+	err = cmp.Or(err, partition.Validate(request.Partition), jobspec.ValidatePriority(request.Priority))
+	if err == nil {
 		err = q.admitRequest(model.KindWant, id, request.Partition)
 	}
 	if err == nil {
@@ -42,9 +43,13 @@ func describeWant(q *query, realm, id string) (api.Want, string, error) {
 	if err != nil {
 		return api.Want{}, "", describeMalformed(first, err)
 	}
+	expiresAt, err := q.readExpiry(realm, created)
+	if err != nil {
+		return api.Want{}, "", err
+	}
 	want := api.Want{
 		ID: id, Realm: realm, Partition: created.Partition, State: api.WantPending, Source: created.Source,
-		Priority: created.Priority, CreatedAt: created.CreatedAt, ExpiresAt: created.ExpiresAt,
+		Priority: created.Priority, CreatedAt: created.CreatedAt, ExpiresAt: expiresAt,
 	}
 	switch {
 	case last.Seal:
@@ -62,9 +67,13 @@ func describeWant(q *query, realm, id string) (api.Want, string, error) {
 
 // addOwnerProgress copies the state of the want that the partition's realm has imported.
 func (q *query) addOwnerProgress(want *api.Want) error {
-	imported, _, err := describeWant(q, partition.Realm(want.Partition), model.ImportedID(want.Realm, want.ID))
-	// After a restore, the owner can have an earlier want with the same ID.
-	if isAbsent(err) || err == nil && imported.Partition != want.Partition {
+	var imported api.Want
+	location, err := q.reader.LocateRequest(model.Request{Kind: model.KindWant, Origin: want.Realm, ID: want.ID, Partitions: want.Partition, Time: want.CreatedAt})
+	isDelivered := location.IsDelivered && location.Conflict == ""
+	if err == nil && isDelivered {
+		imported, _, err = describeWant(q, partition.Realm(want.Partition), location.ID)
+	}
+	if isAbsent(err) || err == nil && !isDelivered {
 		want.PendingDelivery = true
 		return nil
 	}
@@ -112,15 +121,16 @@ func (o *Orchestrator) CancelWant(ctx context.Context, request api.CancelRequest
 // ListWants implements api.Builds.
 func (o *Orchestrator) ListWants(ctx context.Context, request api.BuildListRequest) (list api.WantList, err error) {
 	q := o.newQuery(ctx)
-	var listOpen func(*model.State) []model.Header
-	if request.State != "" && !api.WantState(request.State).IsTerminal() {
-		listOpen = func(state *model.State) []model.Header { return listHeaders(state.Wants) }
+	endType := model.WantEndTypes[api.WantState(request.State)]
+	scan := q.scanByEventType(model.KindWant, cmp.Or(endType, model.TypeWantCreated))
+	if request.State != "" && endType == "" {
+		scan = q.scanOpenItems(model.KindWant, model.TypeWantCreated, func(state *model.State) []model.Header { return listHeaders(state.Wants) })
 	}
 	list.Wants, list.Next, err = listing[api.Want]{
 		kind: model.KindWant, hasPartition: true, describe: describeWant,
 		states:  formatStates(api.StateActive, api.WantPending, api.WantWaiting, api.WantRunning, api.WantSatisfied, api.WantFailed, api.WantCanceled, api.WantExpired),
-		sources: []string{model.SourceUser, model.SourceSchedule, model.SourceBackfill, model.SourceInput, model.SourceTaint, model.SourceRemote},
-		scan:    q.scanByCreation(model.KindWant, model.TypeWantCreated, listOpen),
+		sources: []string{model.SourceUser, model.SourceSchedule, model.SourceBackfill, model.SourceInput, model.SourceTaint, model.SourceRemote, model.SourceResume, model.SourceOptional},
+		scan:    scan,
 		readFields: func(want api.Want) listFields {
 			return listFields{state: string(want.State), isActive: !want.State.IsTerminal(), source: want.Source, partition: want.Partition}
 		},

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/codec"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // The contacts file lets a realm that restarts while cut off still show its last
@@ -29,13 +29,13 @@ func (s *Shipper) loadContacts() error {
 	path := filepath.Join(s.config.Directory, contactsFileName)
 	data, err := vfs.ReadFile(s.config.FS, path)
 	if err == nil {
-		data, err = codec.DecodeEnvelope(data, contactsFileVersion)
+		data, err = bincodec.DecodeEnvelope(data, contactsFileVersion)
 	}
 	var saved plan.ContactLists
 	if err == nil {
 		saved, err = plan.DecodeContactLists(data)
 	}
-	if errors.Is(err, codec.ErrNewerFormat) {
+	if errors.Is(err, bincodec.ErrNewerFormat) {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	if err == nil {
@@ -66,7 +66,7 @@ func (s *Shipper) saveContacts(ctx context.Context) {
 			continue
 		}
 		saved, savedAt = all, time.Now()
-		data := codec.EncodeEnvelope(contactsFileVersion, contacts.Encode())
+		data := bincodec.EncodeEnvelope(contactsFileVersion, contacts.Encode())
 		if err := vfs.WriteFileAtomic(s.config.FS, filepath.Join(s.config.Directory, contactsFileName), data); err != nil {
 			slog.Warn("cannot save the last contacts", "error", err)
 		}

@@ -5,12 +5,12 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
+	"github.com/kolvana/realmlog/internal/background"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/consensus"
-	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 )
 
@@ -30,18 +30,19 @@ const (
 type coordinator struct {
 	*Shipper
 	health   plan.Health
-	pacer    plan.Pacer
+	pacer    *plan.Pacer
 	balancer plan.Balancer
 	// dialers is parallel to the configured uplinks.
 	dialers []*plan.Dialer
 
 	startedAt, sampledAt, publishedAt time.Time
 	publishedReport                   []byte
+	publishedPacing                   plan.PacingReport
 	publishedContacts                 []plan.Contact
 }
 
 func newCoordinator(s *Shipper) *coordinator {
-	c := &coordinator{Shipper: s, startedAt: time.Now()}
+	c := &coordinator{Shipper: s, pacer: plan.NewPacer(), startedAt: time.Now()}
 	for _, uplink := range s.config.Uplinks {
 		c.dialers = append(c.dialers, plan.NewDialer(uplink.Addresses, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))))
 	}
@@ -54,7 +55,7 @@ func (c *coordinator) run(ctx context.Context) {
 	for {
 		originsChanged, consensusChanged := c.store.OriginsChanged(), c.store.Consensus().Changed()
 		timer.Reset(time.Until(c.step(ctx, time.Now())))
-		pauseEnd := time.Now().Add(min(minStepPause+stepPausePerMirror*time.Duration(len(c.mirrors.list())), maxStepPause))
+		pauseEnd := time.Now().Add(min(minStepPause+stepPausePerMirror*time.Duration(len(c.mirrors.List())), maxStepPause))
 		select {
 		case <-c.stepDue:
 		case <-originsChanged:
@@ -81,25 +82,23 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	c.view.Store(view)
 	c.viewChanged.Broadcast()
 
-	for _, mirror := range c.mirrors.list() {
-		mirror.assignSource(now, view, status.Confirmed && !c.store.DiskFull())
-	}
+	c.mirrors.AssignSources(now, view, status.Confirmed && !c.store.DiskFull())
 	c.links.retireLinks(view)
 	if move, found := c.balancer.Step(now, view); found {
 		c.links.requestMove(move)
 	}
-	pacing := c.updatePacing(now, view, &status)
-	if sampleDue && pacing.RealmRate > 0 {
-		slog.Debug("catching up", "limit_bytes_per_second", pacing.RealmRate, "congested", pacing.Congested, "commit_baseline", pacing.CommitBaseline, "commit_latency", status.CommitLatency)
+	share := c.updatePacing(now, view, &status)
+	if sampleDue && view.HasBackgroundWork() {
+		slog.Debug("pacing background work", "allowed_share", share, "used_percent", view.Local.Pacing.UsedPercent)
 	}
 	if sampleDue {
 		c.sampleStatus(now)
 	}
-	c.publishReport(now, view.Local, sampleDue)
+	c.publishReport(now, view, sampleDue)
 
 	next := notify.NextTick(c.publishedAt, plan.ReportInterval)
-	if pacing.RealmRate > 0 {
-		next = now.Add(plan.PacerInterval)
+	if c.pacer.IsActive(view) {
+		next = now.Add(background.ControlInterval)
 	} else if len(view.Local.Links) > 0 {
 		next = notify.NextTick(c.sampledAt, sampleInterval)
 	}
@@ -109,40 +108,42 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	return next
 }
 
-// updatePacing steps the pacer and applies its rate to the throttle.
-func (c *coordinator) updatePacing(now time.Time, view *plan.View, status *consensus.Status) plan.PacingReport {
-	c.pacer.Step(now, view, plan.LoadSample{
-		CommitLatencies: status.LeaderCommitLatencies, CoreCount: runtime.GOMAXPROCS(0),
-		CommitIndex: uint64(status.CommitIndex), AppliedIndex: uint64(status.AppliedIndex),
-		End: c.store.OwnLog().End(), PacedBytes: c.throttle.pacedBytes.Load(),
-		Leader: status.Leader, TransferCount: c.throttle.countTransfers(now),
-	})
-	c.throttle.setRate(c.pacer.Rate())
-	return c.pacer.Report()
+// updatePacing steps the pacer and applies its share to the scheduler.
+func (c *coordinator) updatePacing(now time.Time, view *plan.View, status *consensus.Status) (share float64) {
+	scheduler := c.store.Scheduler()
+	sample := plan.LoadSample{Members: status.Members, Leader: status.Leader, CommitLatencies: status.LeaderCommitLatencies, End: c.store.OwnLog().End()}
+	for _, cost := range scheduler.ListCosts() {
+		sample.CostPerSlot += cost / time.Duration(scheduler.SlotCount())
+	}
+	share = c.pacer.Step(now, view, &sample)
+	scheduler.SetShare(share)
+	return share
 }
 
 func (c *coordinator) buildView(ctx context.Context, now time.Time, status *consensus.Status) *plan.View {
-	origins, peers := c.mirrors.addCommittedOrigins(), c.peers.listReports()
+	origins, peers := c.mirrors.AddCommittedOrigins(), c.peers.listReports()
 	local := &plan.Report{
 		Node: c.config.Node, BootEpoch: status.BootEpoch, AppliedIndex: uint64(status.AppliedIndex),
 		Pacing: c.pacer.Report(),
 	}
-	local.Removing, local.Excluded = c.membership.listNames()
+	local.AnnouncedChanges, local.AdoptedChanges = c.mirrors.ListChanges()
 	// Before it is confirmed, the node may know only watermarks of a history that was overwritten.
 	if status.Confirmed {
-		c.mirrors.startWriters(ctx)
-		local.Mirrors = c.mirrors.buildReports()
+		c.mirrors.StartWriters(ctx)
+		local.Mirrors = c.mirrors.BuildReports()
 	}
-	state := plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !c.store.DiskFull(), Origins: origins}
+	state := plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !c.store.DiskFull(), Origins: origins, Members: status.Members}
 	c.health.Update(now, state, local, peers)
 	local.Links = c.links.buildReports(local.HasQuorum)
 	return plan.NewView(local, peers)
 }
 
-// publishReport sends local to the peers if an urgent field has changed or a report is due.
-func (c *coordinator) publishReport(now time.Time, local *plan.Report, withContacts bool) {
+// publishReport sends the local report to the peers if an urgent field has changed or a report is due.
+func (c *coordinator) publishReport(now time.Time, view *plan.View, withContacts bool) {
+	local := view.Local
 	gossip, urgentFields := plan.Gossip{Report: *local}, local.EncodeUrgentFields()
 	due := !bytes.Equal(urgentFields, c.publishedReport) || !now.Before(notify.NextTick(c.publishedAt, plan.ReportInterval))
+	due = due || local.Pacing != c.publishedPacing && view.HasBackgroundWork()
 	c.publishedReport = urgentFields
 	if withContacts {
 		gossip.Contacts = c.status.listContacts()
@@ -151,8 +152,8 @@ func (c *coordinator) publishReport(now time.Time, local *plan.Report, withConta
 		c.publishedContacts = contacts
 	}
 	if due {
-		c.publishedAt = now
-		c.peers.publishGossip(gossip.Encode())
+		c.publishedAt, c.publishedPacing = now, local.Pacing
+		c.peers.publishGossip(gossip.Encode(c.store.FormatVersion()))
 	}
 }
 

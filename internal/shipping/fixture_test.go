@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,11 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/socket"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
-	"github.com/kolvana/realmlog/internal/socket"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // testRealm is a realm of one node in the test's process.
@@ -30,7 +31,7 @@ func waitUntil(t *testing.T, condition func() bool) {
 	require.Eventually(t, condition, 2*time.Minute, 2*time.Millisecond)
 }
 
-// startRealm completes config and founds the realm. The function wrapSocket, if not nil, wraps each dialed socket.
+// startRealm completes config and bootstraps the realm. The function wrapSocket, if not nil, wraps each dialed socket.
 func startRealm(t *testing.T, config Config, wrapSocket func(net.Conn) net.Conn) *testRealm {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -50,6 +51,7 @@ func startRealm(t *testing.T, config Config, wrapSocket func(net.Conn) net.Conn)
 		Members: []api.Member{{Name: config.Node, PeerAddress: listener.Addr().String()}},
 	})
 	require.NoError(t, err)
+	config.Exports = api.NewOpenRules(config.Realm)
 	shipper, err := New(config)
 	require.NoError(t, err)
 
@@ -89,4 +91,13 @@ func (r *testRealm) waitForMirror(origin *testRealm) {
 	expected, err := origin.store.OwnLog().MarkAt(origin.store.OwnLog().End())
 	require.NoError(r.t, err)
 	waitUntil(r.t, func() bool { return replica.ReadOrigin(r.store, origin.config.Realm).Watermark == expected })
+	r.waitForLinks()
+}
+
+// waitForLinks waits until the history of every linked realm is verified, which makes its link a route.
+func (r *testRealm) waitForLinks() {
+	r.t.Helper()
+	waitUntil(r.t, func() bool {
+		return !slices.ContainsFunc(r.Links(), func(link api.LinkStatus) bool { return !link.Connected })
+	})
 }

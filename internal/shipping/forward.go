@@ -7,20 +7,16 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/shipping/mux"
+	"github.com/kolvana/realmlog/internal/budget"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/transport/mux"
 )
 
 const (
 	// maxForwardMessageBytes exceeds the encoding of the largest append and of its results.
 	maxForwardMessageBytes = 24 << 20
-	// forwardBudgetBytes bounds the forwarded appends in progress on a node. Each
-	// counts as at least minForwardBytes, which keeps them within mux.MaxStreams.
-	forwardBudgetBytes = 128 << 20
-	minForwardBytes    = 2 * forwardBudgetBytes / mux.MaxStreams
 	// Failed links end an append much sooner than this timeout, which grows with its size.
 	forwardTimeout           = 30 * time.Second
 	minForwardBytesPerSecond = 16 << 10
@@ -41,11 +37,10 @@ func refuseForward(code api.Code, format string, arguments ...any) forwardRespon
 // refused it. Every other failure is api.CodeOutcomeUnknown.
 type forwarder struct {
 	*Shipper
-	budget *semaphore.Weighted
 }
 
 func newForwarder(shipper *Shipper) *forwarder {
-	return &forwarder{Shipper: shipper, budget: semaphore.NewWeighted(forwardBudgetBytes)}
+	return &forwarder{Shipper: shipper}
 }
 
 // Forward appends to streams of another realm, with the results and errors of api.Store.Append.
@@ -54,7 +49,7 @@ func (s *Shipper) Forward(ctx context.Context, appends []api.StreamAppend) ([]ap
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
-	response := s.forwarder.runAdmitted(ctx, len(request.Encode()), func(ctx context.Context) forwardResponse {
+	response := s.forwarder.runAdmitted(ctx, request.Owner(), len(request.Encode(s.store.FormatVersion())), func(ctx context.Context) forwardResponse {
 		return s.forwarder.routeRequest(ctx, request)
 	})
 	if response.Error != nil {
@@ -63,13 +58,29 @@ func (s *Shipper) Forward(ctx context.Context, appends []api.StreamAppend) ([]ap
 	return response.Results, nil
 }
 
-// runAdmitted calls run with a timeout, if the budget has room for byteCount.
-func (f *forwarder) runAdmitted(ctx context.Context, byteCount int, run func(context.Context) forwardResponse) forwardResponse {
-	weight := int64(max(byteCount, minForwardBytes))
-	if !f.budget.TryAcquire(weight) {
-		return refuseForward(api.CodeOverloaded, "node %q has too many forwarded appends in progress; retry", f.config.Node)
+// minForwardBytes is what a smaller append counts, which keeps those in progress within mux.MaxStreams.
+const minForwardBytes = 2 * budget.MaxForwardBytes / mux.MaxStreams
+
+// tryReserve returns nil if realm, which the append waits for, has no room for byteCount.
+func (f *forwarder) tryReserve(realm string, byteCount int) (release func()) {
+	reservation := f.config.Budget.NewReservation(budget.Forward, realm)
+	if reservation.TryReserve(max(byteCount, minForwardBytes)) != nil {
+		return nil
 	}
-	defer f.budget.Release(weight)
+	return reservation.Release
+}
+
+func (f *forwarder) refuseOverload(realm string) forwardResponse {
+	return refuseForward(api.CodeOverloaded, "node %q has too many forwarded appends that wait for realm %q; retry", f.config.Node, realm)
+}
+
+// runAdmitted calls run with a timeout, if the budget of realm has room for byteCount.
+func (f *forwarder) runAdmitted(ctx context.Context, realm string, byteCount int, run func(context.Context) forwardResponse) forwardResponse {
+	release := f.tryReserve(realm, byteCount)
+	if release == nil {
+		return f.refuseOverload(realm)
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout+time.Duration(byteCount/minForwardBytesPerSecond)*time.Second)
 	defer cancel()
 	return run(ctx)
@@ -81,6 +92,11 @@ func (f *forwarder) routeRequest(ctx context.Context, request plan.ForwardReques
 	routes, complete := view.ChooseRoutes(&f.policy, &request)
 	var refusals plan.Refusals
 	for _, route := range routes {
+		if route.Format < format.V2 {
+			if refusal := f.findLostExpectation(request.Appends); refusal != nil {
+				return forwardResponse{Error: refusal}
+			}
+		}
 		request.Link = route.LinkID
 		response := f.sendRequest(ctx, route.Node, request)
 		ownerAnswered := response.Error == nil || route.Realm == owner && response.Error.Code != api.CodeOwnerUnreachable
@@ -91,7 +107,7 @@ func (f *forwarder) routeRequest(ctx context.Context, request plan.ForwardReques
 	switch {
 	case len(routes) == 0 && !view.Local.HasQuorum:
 		return refuseForward(api.CodeUnavailable, "node %q has no route to realm %q and cannot reach a majority of realm %q", f.config.Node, owner, f.config.Realm)
-	case !complete || f.policy.FindUplink(owner) != nil || f.mirrors.findMirror(owner) != nil && !f.policy.IsRelayed(owner):
+	case !complete || f.policy.FindUplink(owner) != nil || f.mirrors.FindMirror(owner) != nil && !f.policy.IsRelayed(owner):
 		refusals.Add(api.Errorf(api.CodeOwnerUnreachable, "realm %q has no working link toward realm %q; nothing was appended", f.config.Realm, owner))
 	default:
 		refusals.Add(api.Errorf(api.CodeUnknownRealm, "realm %q has no link to a realm %q", f.config.Realm, owner))
@@ -99,14 +115,28 @@ func (f *forwarder) routeRequest(ctx context.Context, request plan.ForwardReques
 	return forwardResponse{Error: refusals.Err()}
 }
 
+// findLostExpectation checks expected histories against the local mirror, because a link of format version 1 does not carry them.
+func (f *forwarder) findLostExpectation(appends []api.StreamAppend) *api.Error {
+	for _, part := range appends {
+		if part.ExpectedVersion < 0 || part.ExpectedVersion == api.StreamEnd || part.ExpectedHistory == 0 {
+			continue
+		}
+		err := f.store.View().CheckStreamStart(api.ReadStreamRequest{Stream: part.Stream, From: new(part.ExpectedVersion + 1), History: part.ExpectedHistory, Stale: true})
+		if refusal, isAPIError := errors.AsType[*api.Error](err); isAPIError && refusal.Lost != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
 // sendRequest sends request over request.Link, which node carries.
 func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.ForwardRequest) (response forwardResponse) {
 	var message []byte
 	err := fmt.Errorf("%w: the link has closed", mux.ErrNotSent)
 	if node != f.config.Node {
-		message, err = f.peers.forwardThrough(ctx, node, request.Encode())
+		message, err = f.peers.callPeer(ctx, node, kindForward, request.Encode(f.store.FormatVersion()), maxForwardMessageBytes)
 	} else if carried := f.links.findLink(request.Link); carried != nil {
-		message, err = carried.Forward(ctx, request.Encode(), maxForwardMessageBytes)
+		message, err = carried.Forward(ctx, request.Encode(carried.Format), maxForwardMessageBytes)
 	}
 	if errors.Is(err, mux.ErrNotSent) {
 		return refuseForward(api.CodeOwnerUnreachable, "realm %q cannot reach realm %q: %v", f.config.Realm, request.Link.Realm, err)
@@ -125,17 +155,17 @@ func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.F
 
 // servePeer sends a peer's request over a link of this node.
 func (f *forwarder) servePeer(ctx context.Context, stream *mux.Stream) {
-	f.serveStream(ctx, stream, func(ctx context.Context, request plan.ForwardRequest) forwardResponse {
+	f.serveStream(ctx, f.config.Realm, stream, func(ctx context.Context, request plan.ForwardRequest) forwardResponse {
 		return f.sendRequest(ctx, f.config.Node, request)
 	})
 }
 
 // serveRealm appends or relays a request that the realm remote has sent.
 func (f *forwarder) serveRealm(ctx context.Context, remote string, stream *mux.Stream) {
-	f.serveStream(ctx, stream, func(ctx context.Context, request plan.ForwardRequest) forwardResponse {
+	f.serveStream(ctx, remote, stream, func(ctx context.Context, request plan.ForwardRequest) forwardResponse {
 		request.Path = append(request.Path, remote)
 		switch owner := request.Owner(); {
-		case !f.policy.MayAppend(remote, owner) && f.mirrors.findMirror(owner) == nil:
+		case !f.policy.MayAppend(remote, owner) && f.mirrors.FindMirror(owner) == nil:
 			return refuseForward(api.CodeUnknownRealm, "realm %q has no link to a realm %q", f.config.Realm, owner)
 		case !f.policy.MayAppend(remote, owner):
 			return refuseForward(api.CodePermissionDenied, "the relays of realm %q do not allow realm %q to append to realm %q", f.config.Realm, remote, owner)
@@ -146,24 +176,34 @@ func (f *forwarder) serveRealm(ctx context.Context, remote string, stream *mux.S
 	})
 }
 
-// serveStream answers one request, which it passes to handle once it is admitted and valid.
-func (f *forwarder) serveStream(ctx context.Context, stream *mux.Stream, handle func(context.Context, plan.ForwardRequest) forwardResponse) {
+// serveStream answers one request, which it passes to handle once it is admitted and valid. The
+// request counts against the realm sender while it arrives, and against its owner while it is passed on.
+func (f *forwarder) serveStream(ctx context.Context, sender string, stream *mux.Stream, handle func(context.Context, plan.ForwardRequest) forwardResponse) {
 	length, err := stream.PeekMessageLength()
 	if err != nil || length > maxForwardMessageBytes {
 		return
 	}
-	admitted := false
-	response := f.runAdmitted(ctx, int(length), func(ctx context.Context) forwardResponse {
-		admitted = true
-		request, err := readForwardRequest(stream)
-		if err != nil {
-			return forwardResponse{Error: api.AsError(err, api.CodeInvalidArgument)}
+	release := f.tryReserve(sender, int(length))
+	if release == nil {
+		if stream.DiscardMessage() == nil {
+			writeForwardResponse(stream, f.refuseOverload(sender))
 		}
-		return handle(ctx, request)
-	})
-	if !admitted && stream.DiscardMessage() != nil {
 		return
 	}
+	request, err := readForwardRequest(stream)
+	release()
+	if err != nil {
+		writeForwardResponse(stream, forwardResponse{Error: api.AsError(err, api.CodeInvalidArgument)})
+		return
+	}
+	realm := request.Owner()
+	if realm == f.config.Realm {
+		realm = sender
+	}
+	writeForwardResponse(stream, f.runAdmitted(ctx, realm, int(length), func(ctx context.Context) forwardResponse { return handle(ctx, request) }))
+}
+
+func writeForwardResponse(stream *mux.Stream, response forwardResponse) {
 	if message, err := json.Marshal(response); err == nil {
 		_ = stream.WriteMessage(message)
 	}
@@ -174,7 +214,8 @@ func readForwardRequest(stream *mux.Stream) (request plan.ForwardRequest, err er
 	if err != nil {
 		return request, err
 	}
-	if request, err = plan.DecodeForwardRequest(message); err != nil {
+	request, err = plan.DecodeForwardRequest(message)
+	if err != nil {
 		return request, err
 	}
 	return request, request.Validate()

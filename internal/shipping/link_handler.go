@@ -7,16 +7,19 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/background"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/link"
-	"github.com/kolvana/realmlog/internal/shipping/mux"
+	"github.com/kolvana/realmlog/internal/shipping/mirroring"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store"
-	"github.com/kolvana/realmlog/internal/transfer"
+	"github.com/kolvana/realmlog/internal/store/peercall"
+	"github.com/kolvana/realmlog/internal/transport/mux"
 )
 
 const (
@@ -39,6 +42,7 @@ type linkHandler struct {
 	relayedContacts []plan.Contact
 	relayedAt       time.Time
 	fenceWarning    sync.Once
+	clock           linkClock
 }
 
 func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
@@ -47,8 +51,15 @@ func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
 			h.incarnation = lineage[len(lineage)-1].ID
 		}
 	}
-	advertisement := describeLink(carried).BuildAdvertisement(h.store, &h.policy, h.view.Load())
-	advertisement.Incarnation = h.incarnation
+	advertisement := h.describeLink(carried).BuildAdvertisement(h.store, &h.policy, h.view.Load())
+	advertisement.Incarnation, advertisement.ReadsThroughUplink = h.incarnation, h.store.View().ReadsThroughUplink()
+	if origin, _ := h.store.Origin(carried.ID.Realm); advertisement.Confirmed > 0 {
+		advertisement.Archived = h.store.View().ArchivedLog(origin.LogName()).Mark
+	}
+	if advertisement.MirrorEnd > 0 && h.policy.IsUpstream(carried.ID.Realm) {
+		// After another error, resolveSource fails too.
+		advertisement.IsMirrorFiltered = api.CodeOf(h.store.View().CheckRestorable(carried.ID.Realm)) == api.CodeFailedPrecondition
+	}
 	var contacts []plan.Contact
 	for _, relayed := range advertisement.Offers[1:] {
 		if contact, found := h.status.findOriginContact(relayed.Origin); found {
@@ -59,15 +70,19 @@ func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
 		h.relayedContacts, h.relayedAt = contacts, time.Now()
 	}
 	advertisement.Contacts = h.relayedContacts
+	if advertisement.HasQuorum {
+		advertisement.Clock = h.advertiseClock()
+	}
 	return advertisement
 }
 
 func (h *linkHandler) HandleChange(carried *link.Link) {
-	h.mirrors.addOrigin(carried.ID.Realm)
+	h.mirrors.AddOrigin(carried.ID.Realm)
 	h.recordContact(carried)
+	h.observeClock(carried)
 	if h.isFenced(carried) {
 		h.fenceWarning.Do(func() {
-			slog.Warn("cannot copy a mirror over this link", "origin", carried.ID.Realm, "remote_node", carried.Remote.Node, "error", errFenced)
+			slog.Warn("cannot copy a mirror over this link", "origin", carried.ID.Realm, "remote_node", carried.Remote.Node, "error", mirroring.ErrFenced)
 		})
 	}
 	h.requestStep()
@@ -90,7 +105,10 @@ func (h *linkHandler) ServeForward(ctx context.Context, carried *link.Link, stre
 func (h *linkHandler) ServeTransfer(ctx context.Context, carried *link.Link, stream *mux.Stream) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	options := transfer.ServeOptions{TailDelay: downloadTailDelay, Pace: h.throttle.newPace(sentTurnBytes, new(atomic.Bool))}
+	options := transfer.ServeOptions{TailDelay: downloadTailDelay, Pace: func(ctx context.Context, byteCount int) error {
+		return h.store.Scheduler().Pace(ctx, background.CatchUp, byteCount)
+	}}
+	options.Schedule = func(step func() (int, error)) error { return h.store.Scheduler().Run(ctx, background.CatchUp, step) }
 	if carried.ID.Dialed {
 		options.TailDelay = uploadTailDelay
 	}
@@ -99,22 +117,29 @@ func (h *linkHandler) ServeTransfer(ctx context.Context, carried *link.Link, str
 			go h.cancelOnNewGeneration(ctx, replica.ReadOrigin(h.store, origin), cancel)
 		}
 		source, lineage, err := h.resolveSource(carried.ID.Realm, origin)
-		return source, errors.Join(err, writeLineage(stream, lineage))
+		return source, errors.Join(err, mirroring.WriteLineage(stream, lineage))
 	}, options)
 	slog.Debug("transfer to another realm ended", "remote_realm", carried.ID.Realm, "error", err)
 }
 
 func (h *linkHandler) resolveSource(remote, origin string) (source transfer.Source, lineage store.Lineage, err error) {
-	if !h.policy.MayRead(remote, origin) {
+	// A realm that is being restored reads its own log.
+	if origin != remote && !h.policy.MayRead(remote, origin) {
 		return source, nil, fmt.Errorf("the relays of realm %q do not allow realm %q to read %.80q", h.config.Realm, remote, origin)
 	}
 	if _, found := h.store.Origin(origin); !found && origin != h.config.Realm {
 		return source, nil, fmt.Errorf("realm %q has no mirror of %.80q", h.config.Realm, origin)
 	}
 	if !h.store.Consensus().Status().Confirmed {
-		return source, nil, fmt.Errorf("node %q is recovering", h.config.Node)
+		return source, nil, peercall.MarkTransient(fmt.Errorf("node %q is recovering", h.config.Node))
 	}
-	if source, err = h.store.Source(origin); err == nil {
+	source, err = h.store.Source(origin)
+	if err == nil && origin == remote {
+		err = h.store.View().CheckRestorable(origin)
+	} else if err == nil {
+		err = h.restrictSource(&source, origin, remote)
+	}
+	if err == nil {
 		lineage, err = h.store.Lineage(origin)
 	}
 	return source, lineage, err

@@ -2,16 +2,15 @@ package shipping
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
-	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
@@ -27,6 +26,10 @@ type linkSet struct {
 	stopped bool
 	// warnedAt has, by realm, when a failed dial was last logged.
 	warnedAt sync.Map
+	// search is the running search of a restore, which takes the accepted links.
+	search atomic.Pointer[copySearch]
+	// refusedRealms has the names of the realms that dialed while the local realm was not bootstrapped.
+	refusedRealms sync.Map
 }
 
 // dialRequest describes one attempt to open an uplink.
@@ -53,40 +56,9 @@ func (l *linkSet) findLink(id plan.LinkID) *link.Link {
 	return nil
 }
 
-// openTransfer returns a connection for fetching origin over the link id.
-func (l *linkSet) openTransfer(id plan.LinkID, origin store.Origin) (*lineageConn, error) {
-	carried := l.findLink(id)
-	if carried == nil {
-		return nil, fmt.Errorf("the link to realm %q has closed", id.Realm)
-	}
-	stream, err := carried.OpenTransfer()
-	if err != nil {
-		return nil, err
-	}
-	return &lineageConn{ReadWriteCloser: stream, origin: origin}, nil
-}
-
-func (l *linkSet) acceptLinks() {
-	acceptor := &link.Acceptor{
-		Admit: func() error {
-			if !l.shipper.view.Load().AcceptsLinks() {
-				return fmt.Errorf("node %s is not ready", l.shipper.config.Node)
-			}
-			return nil
-		},
-		Serve: func(ctx context.Context, accepted *link.Link) {
-			l.mutex.Lock()
-			l.addLocked(accepted)
-			l.mutex.Unlock()
-			l.runLink(ctx, accepted)
-		},
-	}
-	acceptor.Register(l.shipper.config.Links)
-}
-
 func (l *linkSet) dialLink(ctx context.Context, request dialRequest) {
 	realm := request.uplink.Realm
-	attempt, err := link.Dial(ctx, l.shipper.config.Links, request.address, transport.Identity{Realm: realm, Node: request.node})
+	attempt, err := link.Dial(ctx, l.shipper.config.Links, request.address, transport.Identity{Realm: realm, Node: request.node}, l.shipper.store.FormatVersion())
 	if err != nil {
 		warnedAt, warned := l.warnedAt.Load(realm)
 		if ctx.Err() == nil && l.shipper.view.Load().NeedsLink(realm) && (!warned || time.Since(warnedAt.(time.Time)) > dialWarningInterval) {
@@ -121,7 +93,8 @@ func (l *linkSet) adoptAttempt(attempt *link.Attempt, request dialRequest) *link
 }
 
 func (l *linkSet) addLocked(added *link.Link) {
-	if l.links = append(slices.Clip(l.links), added); l.stopped {
+	l.links = append(slices.Clip(l.links), added)
+	if l.stopped {
 		added.Retire()
 	}
 	l.shipper.requestStep()
@@ -138,6 +111,12 @@ func (l *linkSet) runLink(ctx context.Context, carried *link.Link) {
 }
 
 func (l *linkSet) retireLinks(view *plan.View) {
+	for _, carried := range l.list() {
+		// The replacement negotiates with the realm's new format version.
+		if carried.Offered.Max != l.shipper.store.FormatVersion() {
+			carried.Retire()
+		}
+	}
 	for _, reported := range view.Local.Links {
 		if !view.ShouldClose(reported.LinkID) {
 			continue
@@ -167,12 +146,21 @@ func (l *linkSet) shutDown() {
 func (l *linkSet) buildReports(hasQuorum bool) (reports []plan.LinkReport) {
 	for _, carried := range l.list() {
 		if !carried.IsRetired() {
-			reports = append(reports, describeLink(carried).BuildReport(l.shipper.store, &l.shipper.policy, hasQuorum))
+			reports = append(reports, l.shipper.describeLink(carried).BuildReport(l.shipper.store, &l.shipper.policy, hasQuorum))
 		}
 	}
 	return reports
 }
 
-func describeLink(carried *link.Link) replica.Link {
-	return replica.Link{LinkID: carried.ID, RemoteNode: carried.Remote.Node, Suspect: carried.IsSuspect(), Mirrors: carried.Mirrors, Received: carried.Advertisement()}
+func (s *Shipper) describeLink(carried *link.Link) replica.Link {
+	return replica.Link{
+		LinkID: carried.ID, Format: carried.Format, RemoteNode: carried.Remote.Node, Suspect: carried.IsSuspect(),
+		Mirrors: carried.Mirrors, Received: carried.Advertisement(), Age: time.Since(carried.OpenedAt),
+		HasConflict: func(origin string, generation uint64) bool {
+			mirror := s.mirrors.FindMirror(origin)
+			return mirror != nil && mirror.HasConflict(carried.ID, generation)
+		},
+	}
 }
+
+func (s *Shipper) isFenced(carried *link.Link) bool { return s.describeLink(carried).IsFenced(s.store) }

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/shipping/mux"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/transport"
+	"github.com/kolvana/realmlog/internal/transport/mux"
 )
 
 const (
@@ -26,6 +26,7 @@ const (
 const (
 	kindGossip mux.Kind = iota + 1
 	kindForward
+	kindHealth
 )
 
 // peerSet connects a node to each of its peers. A node receives a peer's reports
@@ -139,7 +140,7 @@ func (p *peerSet) receiveGossip(ctx context.Context, followed *peer) error {
 		timeout.Reset(plan.ReportTimeout)
 		gossip.Node = conn.Remote.Node
 		for index := range gossip.Mirrors {
-			p.shipper.mirrors.addOrigin(gossip.Mirrors[index].Origin)
+			p.shipper.mirrors.AddOrigin(gossip.Mirrors[index].Origin)
 		}
 		p.shipper.status.mergeContacts(p.shipper.readRealmClock(), gossip.Contacts)
 		followed.report.Store(&gossip.Report)
@@ -156,6 +157,7 @@ func (p *peerSet) publishGossip(message []byte) {
 func (p *peerSet) servePeer(ctx context.Context, conn *transport.Conn) {
 	_ = mux.NewSession(conn, mux.Options{}).Serve(ctx, map[mux.Kind]mux.Handler{
 		kindGossip:  p.sendGossip,
+		kindHealth:  p.shipper.health.servePeer,
 		kindForward: p.shipper.forwarder.servePeer,
 	})
 }
@@ -167,11 +169,11 @@ func (p *peerSet) sendGossip(ctx context.Context, stream *mux.Stream) {
 	})
 }
 
-// forwardThrough asks the peer name to send request over one of its links, with the errors of mux.Session.Call.
-func (p *peerSet) forwardThrough(ctx context.Context, name string, request []byte) ([]byte, error) {
+// callPeer is mux.Session.Call with the peer name.
+func (p *peerSet) callPeer(ctx context.Context, name string, kind mux.Kind, request []byte, maxResponseBytes int) ([]byte, error) {
 	known := p.findPeer(name)
 	if known == nil || known.report.Load() == nil {
 		return nil, fmt.Errorf("%w: node %q is unreachable", mux.ErrNotSent, name)
 	}
-	return known.session.Load().Call(ctx, kindForward, request, maxForwardMessageBytes)
+	return known.session.Load().Call(ctx, kind, request, maxResponseBytes)
 }

@@ -11,11 +11,14 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/budget"
+	"github.com/kolvana/realmlog/internal/shipping/mirroring"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/transport"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 type (
@@ -29,6 +32,8 @@ type (
 type Config struct {
 	Realm, Node string
 	Store       *store.Store
+	// Budget bounds the forwarded appends. Nil selects a new one of the default capacity.
+	Budget *budget.Budget
 	// Directory is the node's data directory in FS.
 	FS        vfs.FS
 	Directory string
@@ -38,6 +43,11 @@ type Config struct {
 	AcceptsLinks bool
 	Uplinks      []Uplink
 	Relays       []Relay
+	Exports      api.PrefixRules
+	// MinPlacedEvents is as in plan.CopysetPlanner.
+	MinPlacedEvents api.Position
+	// Health may be nil in a realm of one node, which then reports nothing.
+	Health HealthSource
 	// AuthorizeForwarded, if set, is called at the owner of a forwarded append:
 	// for the realm of its client, and for each realm that relayed it.
 	AuthorizeForwarded func(sourceRealm string, appends []api.StreamAppend) error
@@ -60,33 +70,43 @@ type Shipper struct {
 	// tasks counts every goroutine that Run waits for.
 	tasks sync.WaitGroup
 
-	peers      *peerSet
-	links      *linkSet
-	mirrors    *mirrorSet
-	forwarder  *forwarder
-	throttle   *throttle
-	indexer    *backlogIndexer
-	status     *statusTable
-	membership membershipState
+	peers     *peerSet
+	links     *linkSet
+	mirrors   *mirroring.Set
+	forwarder *forwarder
+	exporter  *replica.Exporter
+	status    *statusTable
+	health    healthExchange
 }
 
 // New validates config and registers the handlers on its networks.
 func New(config Config) (*Shipper, error) {
+	if config.Budget == nil {
+		config.Budget = budget.New(budget.DefaultCapacity)
+	}
 	s := &Shipper{
 		config: config, store: config.Store, stepDue: make(chan struct{}, 1),
-		policy:   plan.Policy{Realm: config.Realm, Uplinks: config.Uplinks, Relays: config.Relays},
-		throttle: newThrottle(), indexer: newBacklogIndexer(), status: newStatusTable(),
+		policy: plan.Policy{Realm: config.Realm, Uplinks: config.Uplinks, Relays: config.Relays, Exports: config.Exports},
+		status: newStatusTable(),
 	}
 	if err := errors.Join(s.policy.Validate(), s.loadContacts()); err != nil {
 		return nil, err
 	}
 	s.view.Store(plan.NewView(&plan.Report{Node: config.Node}, nil))
-	s.mirrors, s.forwarder, s.peers, s.links = newMirrorSet(s), newForwarder(s), newPeerSet(s), &linkSet{shipper: s}
+	s.forwarder, s.peers, s.links = newForwarder(s), newPeerSet(s), &linkSet{shipper: s}
+	s.exporter = replica.NewExporter(&s.policy, config.AcceptsLinks, s.store.View)
+	s.mirrors = mirroring.NewSet(mirroring.Config{
+		Node: config.Node, Store: s.store, Policy: &s.policy, Exporter: s.exporter, MinPlacedEvents: config.MinPlacedEvents,
+		LoadView: s.view.Load, ViewChanged: &s.viewChanged, RequestStep: s.requestStep, Tasks: &s.tasks,
+		Peers: config.Peers, DialPeer: s.peers.dialPeer, FindLink: s.links.findLink,
+	})
 	for _, uplink := range config.Uplinks {
 		for _, origin := range uplink.ListOrigins() {
-			s.mirrors.addOrigin(origin)
+			s.mirrors.AddOrigin(origin)
 		}
 	}
+	s.health.Shipper = s
+	s.store.SetUplink(store.Uplink{Call: s.callUplink, IsCarrier: s.isUplinkCarrier})
 	config.Peers.Handle(peerChannel, s.peers.servePeer)
 	if config.AcceptsLinks {
 		s.links.acceptLinks()
@@ -101,12 +121,17 @@ func (s *Shipper) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.tasks.Go(func() { newCoordinator(s).run(ctx) })
-	s.tasks.Go(func() { s.proposeWatermarks(ctx) })
-	s.tasks.Go(func() { s.indexer.run(ctx) })
-	s.tasks.Go(func() { s.promoteLearners(ctx) })
-	s.tasks.Go(func() { s.repairMirrors(ctx) })
+	s.tasks.Go(func() { s.recordExports(ctx) })
 	s.tasks.Go(func() { s.saveContacts(ctx) })
-	return s.mirrors.runSyncs(ctx)
+	if s.config.Health != nil {
+		s.tasks.Go(func() { s.health.run(ctx) })
+	}
+	return s.mirrors.Run(ctx)
+}
+
+// RemoveMember removes the member name once no mirror depends on it, as in mirroring.Set.
+func (s *Shipper) RemoveMember(ctx context.Context, name string) error {
+	return s.mirrors.RemoveMember(ctx, name)
 }
 
 func (s *Shipper) requestStep() { notify.Signal(s.stepDue) }

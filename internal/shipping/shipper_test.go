@@ -14,11 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
+	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/shipping/mirroring"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
-	"github.com/kolvana/realmlog/internal/shipping/replica"
-	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/store/machine"
-	"github.com/kolvana/realmlog/internal/transfer"
 )
 
 // failingConn delivers a prefix of what is written to it, and then closes.
@@ -29,7 +30,8 @@ type failingConn struct {
 
 func (c *failingConn) Write(data []byte) (int, error) {
 	count, err := c.Conn.Write(data[:min(len(data), c.remainingBytes)])
-	if c.remainingBytes -= count; count < len(data) {
+	c.remainingBytes -= count
+	if count < len(data) {
 		return count, errors.Join(net.ErrClosed, c.Close())
 	}
 	return count, err
@@ -86,12 +88,13 @@ func TestLinkedRealmReachesThirdRealmsOnlyAsTheRelaysAllow(t *testing.T) {
 	// The log was not offered to guest, and asking for it anyway is refused.
 	log, err := guest.store.MirrorLog("lab")
 	require.NoError(t, err)
-	writer := mirrorWriter{mirror: guest.mirrors.findMirror("lab")}
-	lineage, err := writer.fetchFromLink(t.Context(), replica.Attempt{
-		Source: plan.Source{Link: guest.links.list()[0].ID}, Log: log, Origin: replica.ReadOrigin(guest.store, "lab"),
-	})
+	stream, err := guest.links.list()[0].OpenTransfer()
+	require.NoError(t, err)
+	conn := &mirroring.LineageConn{ReadWriteCloser: stream}
+	err = transfer.Fetch(t.Context(), conn, "lab", log, transfer.FetchOptions{VerifyChain: true})
 	require.ErrorIs(t, err, transfer.ErrSourceFailed)
-	require.Empty(t, lineage)
+	require.ErrorContains(t, err, "do not allow realm")
+	require.Empty(t, conn.Lineage)
 	require.Zero(t, log.End())
 }
 
@@ -110,7 +113,7 @@ func TestOwnerValidatesAForwardedAppendAgain(t *testing.T) {
 		api.CodeTooLarge:         {Appends: makeAppend("hq/inbox", 1, api.MaxEventBytes+1)},
 		api.CodePermissionDenied: {Appends: makeAppend("hq/inbox", 1, 1), Path: []string{"trusted"}},
 	} {
-		message, err := site.links.list()[0].Forward(t.Context(), request.Encode(), maxForwardMessageBytes)
+		message, err := site.links.list()[0].Forward(t.Context(), request.Encode(format.Newest), maxForwardMessageBytes)
 		require.NoError(t, err)
 		var response forwardResponse
 		require.NoError(t, json.Unmarshal(message, &response))
@@ -134,7 +137,7 @@ func TestForwardingCarriesTheLargestAppendAndRefusesOverload(t *testing.T) {
 	site := startRealm(t, Config{Realm: "site", Uplinks: []Uplink{hq.makeUplink()}}, nil)
 	site.waitForMirror(hq)
 
-	const capacity, excess = forwardBudgetBytes / minForwardBytes, 100
+	const capacity, excess = 1024, 100
 	var group errgroup.Group
 	for range capacity + excess {
 		group.Go(func() error {
@@ -178,6 +181,8 @@ func TestLogsAndAppendsCrossAChainOfRelays(t *testing.T) {
 	district := startRealm(t, Config{Realm: "district", Uplinks: []Uplink{region.makeUplink("hq")}, Relays: relays}, nil)
 	site := startRealm(t, Config{Realm: "site", Uplinks: []Uplink{district.makeUplink("hq")}}, nil)
 	site.waitForMirror(hq)
+	region.waitForLinks()
+	district.waitForLinks()
 	_, err := site.Forward(t.Context(), makeAppend("hq/inbox", 300, 10))
 	require.NoError(t, err)
 	site.waitForMirror(hq)

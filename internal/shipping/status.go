@@ -1,12 +1,15 @@
 package shipping
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 )
 
 // statusTable has the figures behind Mirrors and Links that the store does not keep.
@@ -50,11 +53,14 @@ func (t *statusTable) findOriginContact(realm string) (plan.Contact, bool) {
 // recordContact notes what the other end of carried last advertised.
 func (s *Shipper) recordContact(carried *link.Link) {
 	advertisement := carried.Advertisement()
-	if advertisement == nil || s.isFenced(carried) {
+	if advertisement == nil || !s.describeLink(carried).IsVerified(s.store) {
 		return
 	}
 	now, remote := s.readRealmClock(), carried.ID.Realm
-	origins := []plan.Contact{{Realm: remote, Time: now.Add(-carried.Silence())}}
+	if s.policy.FindUplink(remote) != nil {
+		s.store.ObserveArchivedMark(advertisement.Archived)
+	}
+	origins := []plan.Contact{{Realm: remote, Time: now.Add(-carried.IdleTime())}}
 	for _, offer := range advertisement.Offers {
 		if offer.Origin == remote {
 			origins[0].End = offer.End
@@ -95,25 +101,30 @@ func (s *Shipper) sampleStatus(now time.Time) {
 // Mirrors returns the status of every mirror, sorted by realm.
 func (s *Shipper) Mirrors() []api.MirrorStatus {
 	// The coordinator adds a committed origin only in its next step, which a read barrier does not wait for.
-	s.mirrors.addCommittedOrigins()
-	mirrors := s.mirrors.list()
+	s.mirrors.AddCommittedOrigins()
+	mirrors := s.mirrors.List()
 	statuses := make([]api.MirrorStatus, len(mirrors))
 	for index, mirror := range mirrors {
 		statuses[index], _ = s.Mirror(mirror.Origin)
 	}
+	s.health.setHealth(statuses)
 	return statuses
 }
 
 // Mirror returns the status of the mirror of realm, and false if there is none.
 func (s *Shipper) Mirror(realm string) (api.MirrorStatus, bool) {
 	origin, found := s.store.Origin(realm)
-	mirror := s.mirrors.findMirror(realm)
+	mirror := s.mirrors.FindMirror(realm)
 	if !found && mirror == nil {
 		return api.MirrorStatus{}, false
 	}
-	status := api.MirrorStatus{Realm: realm, Position: s.store.ReadablePosition(realm), Fork: origin.Fork}
+	status := api.MirrorStatus{Realm: realm, Position: s.store.ReadablePosition(realm), Fork: origin.Fork, Retired: s.store.View().IsRetired(realm)}
+	if duplicate, found := s.view.Load().FindDuplicate(realm); found && status.Fork == "" {
+		status.Fork = fmt.Sprintf("node %s of a second realm with this name (history %s) is ignored while the mirror continues; stop one of the two realms", duplicate.RemoteNode, duplicate.History)
+	}
 	if mirror != nil {
-		status.UnindexedEvents = mirror.CountUnindexed(status.Position)
+		status.UnindexedEvents = mirror.CountUnindexed(s.view.Load(), status.Position)
+		status.Filtered = s.isMirrorFiltered(status)
 	}
 	s.status.mutex.Lock()
 	defer s.status.mutex.Unlock()
@@ -129,7 +140,8 @@ func (s *Shipper) Mirror(realm string) (api.MirrorStatus, bool) {
 
 // Links returns the status of each uplink and of each realm that dials this one, sorted by realm.
 func (s *Shipper) Links() []api.LinkStatus {
-	connected, mirrors, end := s.view.Load().MapConnectedLinks(), s.mirrors.list(), s.store.OwnLog().End()
+	connected, mirrors, end := s.view.Load().MapConnectedLinks(), s.mirrors.List(), s.store.OwnLog().End()
+	rejectingRealms := s.view.Load().MapRejectingRealms()
 	statuses := make([]api.LinkStatus, 0, len(mirrors))
 	s.status.mutex.Lock()
 	defer s.status.mutex.Unlock()
@@ -141,7 +153,7 @@ func (s *Shipper) Links() []api.LinkStatus {
 		}
 		meters := s.status.meters[realm]
 		status := api.LinkStatus{
-			Realm: realm, ConfirmedPosition: contact.Confirmed,
+			Realm: realm, ConfirmedPosition: contact.Confirmed, RejectsHistory: rejectingRealms[realm],
 			Backlog: uint64(end - min(end, contact.Confirmed)), EventsPerSecond: max(0, meters.confirmed.Rate()),
 		}
 		if found {
@@ -149,13 +161,32 @@ func (s *Shipper) Links() []api.LinkStatus {
 		}
 		if carried, isConnected := connected[realm]; found && isConnected {
 			status.Connected, status.Node, status.RemoteNode = true, carried.Node, carried.RemoteNode
+			status.FormatVersion = int(carried.Format)
+			status.ExceedsExports = carried.Format < format.V2 && s.exporter.IsUnfiltered(realm)
 		}
 		if drainRate := -meters.backlog.Rate(); status.Backlog == 0 {
 			status.DrainSeconds = new(0.0)
 		} else if status.Connected && drainRate > 0 {
 			status.DrainSeconds = new(float64(status.Backlog) / drainRate)
 		}
-		statuses = append(statuses, status)
+		if status.Connected || !s.store.View().IsRetired(realm) {
+			statuses = append(statuses, status)
+		}
 	}
 	return statuses
+}
+
+// SetReachability fills in the Reachable and Serving fields of members.
+func (s *Shipper) SetReachability(members []api.Member) {
+	view := s.view.Load()
+	for index := range members {
+		report := view.FindReport(members[index].Name)
+		members[index].Reachable = report != nil
+		members[index].Serving = report != nil && report.HasQuorum
+	}
+}
+
+// Placement returns the status of the placed mirrors, or nil if there is none.
+func (s *Shipper) Placement() *api.PlacementStatus {
+	return replica.DescribePlacement(s.view.Load(), s.store.View(), s.store.Consensus().Status().Members)
 }

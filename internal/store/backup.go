@@ -6,8 +6,8 @@ import (
 	"io"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/store/backup"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
@@ -29,7 +29,8 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 	var err error
 	if request.Stale && request.Realm == s.config.Realm {
 		// Even a damaged node may have the last copy of the log.
-		if err = s.waitForReplay(ctx); err == nil {
+		err = s.waitForReplay(ctx)
+		if err == nil {
 			err = plan(s.machine.View())
 		}
 	} else {

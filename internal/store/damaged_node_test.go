@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
 // runStaleReads returns the error of each kind of stale read, by method name.
@@ -56,9 +56,8 @@ func TestDamagedNodeWithEventsRefusesStaleReadsUntilItHasCaughtUp(t *testing.T) 
 	}
 
 	node.restart(func() { node.disk = oldCopy })
-	// The node has events and a founding ID, so the checks for an empty node do not refuse the reads.
+	// The node has events, so the checks for an empty node do not refuse the reads.
 	require.GreaterOrEqual(t, node.Status().Position, firstPosition)
-	require.NotEmpty(t, node.getFoundingID())
 	for method, err := range node.runStaleReads(stream) {
 		require.Equal(t, api.CodeUnavailable, api.CodeOf(err), method)
 	}

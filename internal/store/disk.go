@@ -2,9 +2,11 @@ package store
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -13,6 +15,9 @@ func (s *Store) DiskFull() bool { return s.reserve.IsFull() }
 
 func (s *Store) runDiskMonitor(ctx context.Context) error {
 	for notify.SleepUntilTick(ctx, machine.DiskCheckInterval) == nil {
+		if err := s.checkFiles(); errors.Is(err, vfs.ErrReplaced) {
+			return err
+		}
 		s.reserve.CheckFreeSpace()
 		if err := s.publishDiskState(ctx); err != nil {
 			slog.Debug("cannot publish the disk state", "error", err)

@@ -4,20 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/store/machine"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
-// divergedMarker is the file that makes the next start set the logs aside.
-const divergedMarker = "DIVERGED"
+// ErrDiverged ends Run if the node has applied what its realm's log lacks. The next Open quarantines its logs, and it is rebuilt from its peers.
+var ErrDiverged = core.ErrDiverged
+
+// comparisonTimeout bounds the wait for one peer in compareWithPeer.
+const comparisonTimeout = time.Second
 
 // comparison is the result of comparing the chain hash of a log with the confirmed peers.
 type comparison struct {
@@ -49,12 +53,10 @@ func (s *Store) compareWithPeers(ctx context.Context, log machine.Log, position 
 	return result
 }
 
-// checkDivergence returns an error if a majority agrees on another content of
-// log, which only faulty memory or a bug can cause. The node must then stop
-// answering; its next start rebuilds it from the peers. A mirror needs no such
-// check, because each watermark has its hash.
+// checkDivergence returns ErrDiverged if a majority agrees on another content
+// of log. A mirror needs no such check, because each watermark has its hash.
 func (s *Store) checkDivergence(ctx context.Context, log machine.Log) error {
-	if log.History != nil || log.Committed == 0 || !s.consensus.Status().Confirmed {
+	if log.History != nil || log.Committed == 0 || s.consensus.Status().BootEpoch == 0 {
 		return nil
 	}
 	position, timedOutPeers := log.Committed, map[string]bool{}
@@ -69,40 +71,57 @@ func (s *Store) checkDivergence(ctx context.Context, log machine.Log) error {
 	conflicting := s.compareWithPeers(ctx, log, position, timedOutPeers).conflicting
 	for _, mark := range conflicting {
 		if s.consensus.Status().HasMajority(func(name string) bool { return conflicting[name] == mark }) {
-			err := fmt.Errorf("log %s differs from the majority, which has %v; start this node again to rebuild it from its peers", log.Name, mark)
-			return errors.Join(err, vfs.WriteFileAtomic(s.config.FS, s.buildPath(divergedMarker), nil))
+			return fmt.Errorf("%w: the majority has %v in log %s", ErrDiverged, mark, log.Name)
 		}
 	}
 	return nil
 }
 
-// setAsideDivergedLogs moves logs that checkDivergence has rejected into a
-// directory of their own. The node then fails to restore its checkpoint and is known damaged.
-func (s *Store) setAsideDivergedLogs() error {
-	if _, err := s.config.FS.Stamp(s.buildPath(divergedMarker)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	disk, directory := s.config.FS, "diverged-"+time.Now().UTC().Format("20060102T150405.000")
-	slog.Warn("setting aside logs that differ from the majority", "directory", s.buildPath(directory))
-	if err := disk.MkdirAll(s.buildPath(directory)); err != nil {
-		return err
-	}
-	for _, name := range []string{machine.OwnDirectory, machine.MergeDirectory} {
-		if err := disk.Rename(s.buildPath(name), s.buildPath(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// compareWithPeer compares the own log and the merge log with peer, unless agreedPositions has their ends, and
+// updates that map. It calls checkDivergence on a conflict.
+func (s *Store) compareWithPeer(ctx context.Context, peer api.Member, agreedPositions map[string]api.Position) error {
+	for _, log := range s.machine.View().LocalLogs() {
+		if agreedPositions[log.Name] == log.Committed {
+			continue
+		}
+		response, err := s.probePeer(ctx, peer, probeRequest{logName: log.PeerName, position: log.Committed}, comparisonTimeout)
+		if err != nil || !response.isConfirmed {
+			break
+		}
+		if log.Events.Contains(response.mark) {
+			agreedPositions[log.Name] = response.mark.Position
+		} else if err := s.checkDivergence(ctx, log); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(disk.SyncDir(s.buildPath(directory)), disk.SyncDir(s.buildPath())); err != nil {
-		return err
-	}
-	return s.removeMarker(divergedMarker)
+	return nil
 }
 
-func (s *Store) removeMarker(name string) error {
-	if err := s.config.FS.Remove(s.buildPath(name)); err != nil {
-		return err
+// compareWithLeader keeps a node that boots with another history from serving.
+func (s *Store) compareWithLeader(ctx context.Context) error {
+	peers := s.listPeers()
+	index := slices.IndexFunc(peers, func(peer api.Member) bool { return peer.Name == s.consensus.Status().Leader })
+	if index < 0 {
+		return nil
 	}
-	return s.config.FS.SyncDir(s.buildPath())
+	// Unreachable peers must not delay the boot; runComparisons waits for them.
+	ctx, cancel := context.WithTimeout(ctx, 3*comparisonTimeout)
+	defer cancel()
+	return s.compareWithPeer(ctx, peers[index], map[string]api.Position{})
+}
+
+// runComparisons compares the logs with a random peer whenever they have grown.
+func (s *Store) runComparisons(ctx context.Context) error {
+	agreedPositions := map[string]api.Position{}
+	for notify.Sleep(ctx, s.config.ComparisonInterval) == nil {
+		peers := s.listPeers()
+		// A node with another realm ID is never confirmed, and must keep its logs.
+		if len(peers) == 0 || !s.consensus.Status().Confirmed {
+			continue
+		}
+		if err := s.compareWithPeer(ctx, peers[rand.IntN(len(peers))], agreedPositions); err != nil {
+			return err
+		}
+	}
+	return nil
 }

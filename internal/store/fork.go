@@ -38,7 +38,8 @@ func (s *Store) FenceMirror(ctx context.Context, request api.FenceRequest) (inca
 	return incarnation, nil
 }
 
-// ResolveFork implements api.Maintenance.
+// ResolveFork implements api.Maintenance. The old events count as abandoned once the first event of the
+// new history is mirrored. It waits for that as long as a read would, and then succeeds anyway.
 func (s *Store) ResolveFork(ctx context.Context, request api.ResolveForkRequest) (resolution api.ForkResolution, err error) {
 	var command []byte
 	err = s.readOnce(ctx, false, func(view *machine.View) (err error) {
@@ -48,7 +49,13 @@ func (s *Store) ResolveFork(ctx context.Context, request api.ResolveForkRequest)
 	if err != nil || request.DryRun {
 		return resolution, err
 	}
-	return resolution, s.commit(ctx, command)
+	if err := s.commit(ctx, command); err != nil {
+		return resolution, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.config.ReadTimeout)
+	defer cancel()
+	_ = s.originsChanged.WaitUntil(ctx, func() bool { return s.machine.View().HasReplacedArchive(request.Realm) })
+	return resolution, nil
 }
 
 // CommitFork stops the mirror of origin, which conflicts with a source of
@@ -56,4 +63,9 @@ func (s *Store) ResolveFork(ctx context.Context, request api.ResolveForkRequest)
 func (s *Store) CommitFork(ctx context.Context, origin string, generation uint64, description string, remote Lineage) error {
 	description += "; `realmlog fork resolve " + origin + "` keeps both histories"
 	return s.commit(ctx, machine.EncodeFork(origin, generation, description, remote))
+}
+
+// CommitAcceptances commits acceptances and returns once this node has applied them.
+func (s *Store) CommitAcceptances(ctx context.Context, acceptances []machine.Acceptance) error {
+	return s.commit(ctx, machine.EncodeAcceptances(acceptances))
 }

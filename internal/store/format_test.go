@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 var newFixturePath = flag.String("new-fixture", "", "zip file in which to store a realm in the current formats; its backup is stored next to it")

@@ -6,10 +6,10 @@ import (
 	"sync"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
-	"github.com/kolvana/realmlog/internal/transfer"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 )
 
 // eventsPerWakeup estimates how many event headers can be scanned for the cost of waking one reader.
@@ -31,10 +31,10 @@ func (s *Store) OriginsChanged() <-chan struct{} { return s.originsChanged.Chang
 func (s *Store) Lineage(realm string) (Lineage, error) { return s.machine.View().Lineage(realm) }
 
 // MirrorLog is Machine.MirrorLog.
-func (s *Store) MirrorLog(origin string) (*storage.Log, error) { return s.machine.MirrorLog(origin) }
+func (s *Store) MirrorLog(origin string) (*indexedlog.Log, error) { return s.machine.MirrorLog(origin) }
 
 // ReconcileMirror is Machine.ReconcileMirror.
-func (s *Store) ReconcileMirror(origin string) (*storage.Log, Origin, error) {
+func (s *Store) ReconcileMirror(origin string) (*indexedlog.Log, Origin, error) {
 	return s.machine.ReconcileMirror(origin)
 }
 
@@ -63,7 +63,7 @@ func (s *Store) Source(realm string) (transfer.Source, error) {
 	if realm == s.config.Realm {
 		return transfer.Source{Log: s.OwnLog().EventLog()}, nil
 	}
-	generation := s.machine.View().Generation(realm)
+	initial, _ := s.machine.View().Origin(realm)
 	log, err := s.MirrorLog(realm)
 	if err != nil {
 		return transfer.Source{}, err
@@ -72,7 +72,8 @@ func (s *Store) Source(realm string) (transfer.Source, error) {
 	watch := s.watchers.add(watchKey{name: realm + "/", isPrefix: true})
 	return transfer.Source{Log: log.EventLog(), Limit: func() (position api.Position, changed <-chan struct{}) {
 		changed = watch.Changed()
-		if view := s.machine.View(); view.Generation(realm) == generation {
+		view := s.machine.View()
+		if current, _ := view.Origin(realm); current.Number == initial.Number {
 			position, _ = view.ReadablePosition(realm)
 		}
 		return position, changed
@@ -100,7 +101,7 @@ type historyMonitor struct {
 	// index is the history's index in View.Histories.
 	index int
 	// log and notified say up to where readers have been woken.
-	log      *storage.Log
+	log      *indexedlog.Log
 	notified api.Position
 }
 
@@ -139,7 +140,7 @@ func (h *historyMonitor) update(ctx context.Context) (logChanged <-chan struct{}
 		}
 	}
 	log, result, err := h.store.machine.CheckHistory(history)
-	if err == nil && !result.Whole {
+	if err == nil && !result.CaughtUp {
 		logChanged = log.Changed()
 		_, result, err = h.store.machine.CheckHistory(history)
 	}
@@ -172,7 +173,7 @@ func (h *historyMonitor) notifyStreams(realm string, last api.Position) bool {
 			return false
 		}
 		offset, count := int(position-block.First()), int(min(last, block.Last())-position)+1
-		watchers.notifyStreams(count, func(index int) string { return block.Stream(offset + index) })
+		watchers.notifyHeaders(count, func(index int) string { return block.Stream(offset + index) }, func(index int) string { return block.Type(offset + index) })
 		position += api.Position(count)
 	}
 	return true

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/transfer"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
@@ -28,7 +28,7 @@ func (s *Store) serveTransfer(ctx context.Context, conn *transport.Conn) {
 		log, err := s.machine.FindLog(name)
 		return transfer.Source{Log: log}, err
 	}, transfer.ServeOptions{})
-	if errors.Is(err, codec.ErrCorrupt) {
+	if errors.Is(err, bincodec.ErrCorrupt) {
 		s.requestRepair()
 	}
 	slog.Debug("transfer to a peer ended", "peer", conn.Remote.Node, "error", err)
@@ -60,21 +60,32 @@ func (s *Store) dialPeer(ctx context.Context, peer api.Member, channel transport
 	return s.config.Network.Dial(ctx, peer.PeerAddress, transport.Identity{Realm: s.config.Realm, Node: peer.Name}, channel)
 }
 
-// transferFunc runs one transfer over conn and calls reportProgress as it advances.
-type transferFunc func(ctx context.Context, conn *transport.Conn, reportProgress func()) error
-
-// runTransfer runs a transfer from peer until it ends or stalls.
-func (s *Store) runTransfer(ctx context.Context, peer api.Member, run transferFunc) error {
-	conn, err := s.dialPeer(ctx, peer, TransferChannel, failoverTimeout)
+// FetchFromPeer copies the log logName from the node peerName into sink. With options.Until it
+// ends after stallTimeout without progress; without, it follows the log's tail, which may be idle.
+func (s *Store) FetchFromPeer(ctx context.Context, peerName, logName string, sink transfer.Sink, options transfer.FetchOptions) error {
+	peers := s.listPeers()
+	index := slices.IndexFunc(peers, func(peer api.Member) bool { return peer.Name == peerName })
+	if index < 0 {
+		return fmt.Errorf("node %q is not a member", peerName)
+	}
+	conn, err := s.dialPeer(ctx, peers[index], TransferChannel, failoverTimeout)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stall := time.AfterFunc(stallTimeout, cancel)
-	defer stall.Stop()
-	return run(ctx, conn, func() { stall.Reset(stallTimeout) })
+	if onProgress := options.OnProgress; options.Until != 0 {
+		stall := time.AfterFunc(stallTimeout, cancel)
+		defer stall.Stop()
+		options.OnProgress = func(sinkEnd, sourceEnd api.Position) {
+			stall.Reset(stallTimeout)
+			if onProgress != nil {
+				onProgress(sinkEnd, sourceEnd)
+			}
+		}
+	}
+	return transfer.Fetch(ctx, conn, logName, sink, options)
 }
 
 // fetchFromPeers implements machine.Config.Fetch. It tries the peers in turn
@@ -84,7 +95,7 @@ func (s *Store) fetchFromPeers(ctx context.Context, logName string, sink transfe
 	for round := 1; ; round++ {
 		var failures error
 		for _, peer := range s.listPeers() {
-			err := s.fetchFromPeer(ctx, peer, logName, sink, target)
+			err := s.fetchUpToMark(ctx, peer, logName, sink, target)
 			if _, isFork := errors.AsType[*transfer.ForkError](err); err == nil || isFork {
 				return err
 			}
@@ -102,8 +113,8 @@ func (s *Store) fetchFromPeers(ctx context.Context, logName string, sink transfe
 	}
 }
 
-// fetchFromPeer first makes peer prove that it holds target. A fork then means that sink is at fault.
-func (s *Store) fetchFromPeer(ctx context.Context, peer api.Member, logName string, sink transfer.Sink, target event.Mark) error {
+// fetchUpToMark first makes peer prove that it holds target. A fork then means that sink is at fault.
+func (s *Store) fetchUpToMark(ctx context.Context, peer api.Member, logName string, sink transfer.Sink, target event.Mark) error {
 	response, err := s.probePeer(ctx, peer, probeRequest{logName: logName, position: target.Position}, failoverTimeout)
 	if err != nil {
 		return err
@@ -111,9 +122,5 @@ func (s *Store) fetchFromPeer(ctx context.Context, peer api.Member, logName stri
 	if response.mark != target {
 		return fmt.Errorf("the peer has %v instead of %v", response.mark, target)
 	}
-	return s.runTransfer(ctx, peer, func(ctx context.Context, conn *transport.Conn, reportProgress func()) error {
-		return transfer.Fetch(ctx, conn, logName, sink, transfer.FetchOptions{
-			Until: target.Position, OnProgress: func(_, _ api.Position) { reportProgress() },
-		})
-	})
+	return s.FetchFromPeer(ctx, peer.Name, logName, sink, transfer.FetchOptions{Until: target.Position})
 }

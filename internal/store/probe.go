@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
@@ -32,38 +33,40 @@ type probeResponse struct {
 	isConfirmed bool
 	// isStaged is true if the node's logs are the remains of an unfinished restore.
 	isStaged bool
+	// format is the highest version that both nodes support. The handshake tells it, not the message.
+	format format.Version
 }
 
 func (r probeRequest) encode() []byte {
-	return binary.AppendUvarint(codec.AppendBytes(nil, r.logName), uint64(r.position))
+	return binary.AppendUvarint(bincodec.AppendBytes(nil, r.logName), uint64(r.position))
 }
 
-func decodeProbeRequest(reader *codec.Reader) probeRequest {
+func decodeProbeRequest(reader *bincodec.Reader) probeRequest {
 	return probeRequest{logName: reader.Text(), position: api.Position(reader.Uvarint())}
 }
 
 func (r probeResponse) encode() []byte {
-	return codec.AppendBool(codec.AppendBool(event.AppendMark(nil, r.mark), r.isConfirmed), r.isStaged)
+	return bincodec.AppendBool(bincodec.AppendBool(event.AppendMark(nil, r.mark), r.isConfirmed), r.isStaged)
 }
 
-func decodeProbeResponse(reader *codec.Reader) probeResponse {
+func decodeProbeResponse(reader *bincodec.Reader) probeResponse {
 	return probeResponse{mark: event.ReadMark(reader), isConfirmed: reader.Bool(), isStaged: reader.Bool()}
 }
 
 func frameProbeMessage(payload []byte) []byte {
-	return codec.AppendBytes(nil, codec.EncodeEnvelope(probeVersion, payload))
+	return bincodec.AppendBytes(nil, bincodec.EncodeEnvelope(probeVersion, payload))
 }
 
-func readProbeMessage[T any](input *bufio.Reader, decode func(*codec.Reader) T) (message T, err error) {
-	frame, err := codec.ReadFrame(input, nil, maxProbeBytes)
+func readProbeMessage[T any](input *bufio.Reader, decode func(*bincodec.Reader) T) (message T, err error) {
+	frame, err := bincodec.ReadFrame(input, nil, maxProbeBytes)
 	if err != nil {
 		return message, err
 	}
-	payload, err := codec.DecodeEnvelope(frame, probeVersion)
+	payload, err := bincodec.DecodeEnvelope(frame, probeVersion)
 	if err != nil {
 		return message, err
 	}
-	reader := codec.NewReader(payload)
+	reader := bincodec.NewReader(payload)
 	return decode(reader), reader.Finish()
 }
 
@@ -81,7 +84,7 @@ func (s *Store) serveProbe(_ context.Context, conn *transport.Conn) {
 
 func (s *Store) answerProbe(request probeRequest) (probeResponse, error) {
 	status := s.consensus.Status()
-	response := probeResponse{isConfirmed: status.Confirmed && !status.Damaged, isStaged: s.isStaged()}
+	response := probeResponse{isConfirmed: status.Confirmed && !status.Damaged, isStaged: s.isStaged(), format: format.Newest}
 	log, err := s.machine.FindLog(request.logName)
 	if err == nil {
 		response.mark, err = log.MarkAt(min(request.position, log.End()))
@@ -101,5 +104,7 @@ func (s *Store) probePeer(ctx context.Context, peer api.Member, request probeReq
 	if _, err := conn.Write(frameProbeMessage(request.encode())); err != nil {
 		return probeResponse{}, err
 	}
-	return readProbeMessage(bufio.NewReader(conn), decodeProbeResponse)
+	response, err := readProbeMessage(bufio.NewReader(conn), decodeProbeResponse)
+	response.format = conn.Format
+	return response, err
 }

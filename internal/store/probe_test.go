@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
@@ -31,9 +31,9 @@ func interceptProbes(beforeDial func(context.Context) error) func(*Config) {
 	return func(config *Config) { config.Network = probeInterceptor{config.Network, beforeDial} }
 }
 
-func (n *testNode) requireAgreeingPeers(expected ...string) {
+func (n *testNode) requireAgreeingPeers(ctx context.Context, expected ...string) {
 	t := n.realm.t
-	report, err := n.Verify(t.Context())
+	report, err := n.Verify(ctx)
 	require.NoError(t, err)
 	require.Len(t, report.Logs, 2)
 	for _, log := range report.Logs {
@@ -44,21 +44,21 @@ func (n *testNode) requireAgreeingPeers(expected ...string) {
 func TestInitAndVerifyWaitForASlowMember(t *testing.T) {
 	t.Parallel()
 	realm := startRealm(t, interceptProbes(func(ctx context.Context) error { return notify.Sleep(ctx, failoverTimeout+time.Millisecond) }))
-	realm.nodes[0].requireAgreeingPeers("hq-2", "hq-3", "hq-4", "hq-5")
+	realm.nodes[0].requireAgreeingPeers(t.Context(), "hq-2", "hq-3", "hq-4", "hq-5")
 }
 
 func TestVerifyDoesNotProbeAPeerAgainAfterATimeout(t *testing.T) {
 	t.Parallel()
-	var isUnreachable atomic.Bool
+	// The nodes also compare their logs in the background, without this key.
+	type verifyKey struct{}
 	var timeoutCount atomic.Int64
-	realm := startRealm(t, interceptProbes(func(context.Context) error {
-		if !isUnreachable.Load() {
+	realm := startRealm(t, interceptProbes(func(ctx context.Context) error {
+		if ctx.Value(verifyKey{}) == nil {
 			return nil
 		}
 		timeoutCount.Add(1)
 		return context.DeadlineExceeded
 	}))
-	isUnreachable.Store(true)
-	realm.nodes[0].requireAgreeingPeers("hq-2", "hq-4", "hq-5")
+	realm.nodes[0].requireAgreeingPeers(context.WithValue(t.Context(), verifyKey{}, true), "hq-2", "hq-4", "hq-5")
 	require.EqualValues(t, 1, timeoutCount.Load())
 }

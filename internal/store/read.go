@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/readbudget"
+	"github.com/kolvana/realmlog/internal/background"
+	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -17,6 +18,9 @@ const (
 	// recheckInterval is how often a waiting read checks that this node can still
 	// answer, so that a subscription leaves a node that is cut off.
 	recheckInterval = 5 * time.Second
+	// A read with a lower limit, or fewer remaining events, is live work.
+	minBackgroundPageEvents = 500
+	minBackgroundBacklog    = 2 * api.MaxPageEvents
 )
 
 // ReadStream implements api.Store, except that the page has no Mirror.
@@ -24,24 +28,23 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 	if err := machine.ResolveStreamRequest(&request); err != nil {
 		return page, err
 	}
-	plan := readPlan{isStale: request.Stale, minPosition: request.MinPosition, foundingID: request.FoundingID}
-	plan.checkGeneration = func(view *machine.View) error { return view.CheckStreamGeneration(&request) }
+	plan := readPlan{isStale: request.Stale, minPosition: request.MinPosition}
+	plan.checkStart = func(view *machine.View) error { return view.CheckStreamStart(request) }
 	plan.realm, _ = api.SplitStream(request.Stream)
 	if request.Wait && !request.Backward {
 		plan.watchKey, plan.interval = watchKey{name: request.Stream}, recheckInterval
 	}
 	err = s.runRead(ctx, plan, func(view *machine.View, _ bool) (isComplete bool, err error) {
-		err = readbudget.ReadPage(ctx, request.Limit, func(limit readbudget.PageLimit) (_ int, err error) {
+		err = budget.ReadPage(ctx, request.Limit, func(limit budget.PageLimit) (_ int, err error) {
 			limited := request
 			limited.Limit = limit.MaxItems
 			page, err = view.ReadStreamWithin(limited, limit.MaxBytes)
-			return readbudget.CountEventBytes(page.Events), err
+			return budget.CountEventBytes(page.Events), err
 		})
 		if err != nil {
 			return false, err
 		}
-		page.FoundingID = s.getFoundingID()
-		request.Generation = new(page.Generation)
+		request.History = page.History
 		return len(page.Events) > 0 || page.Sealed, nil
 	})
 	return page, err
@@ -52,33 +55,65 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 	if err := machine.ResolveEventsRequest(&request); err != nil {
 		return page, err
 	}
-	plan := readPlan{realm: request.Realm, isStale: request.Stale, minPosition: request.MinPosition, foundingID: request.FoundingID}
-	plan.checkGeneration = func(view *machine.View) error { return view.CheckReplayStart(request) }
+	plan := readPlan{realm: request.Realm, isStale: request.Stale, minPosition: request.MinPosition}
+	plan.checkStart = func(view *machine.View) error { return view.CheckReplayStart(request) }
 	if request.Wait && !request.Backward {
-		plan.watchKey, plan.interval = watchKey{name: request.Filter.StreamPrefix, isPrefix: true}, recheckInterval
+		plan.watchKey, plan.interval = watchKey{name: request.Filter.LiteralPrefix(), isPrefix: true}, recheckInterval
 		if request.Realm != "" && !strings.HasPrefix(plan.watchKey.name, request.Realm+"/") {
 			plan.watchKey.name = request.Realm + "/"
 		}
-		if machine.IsFiltered(request.Filter) {
+		plan.watchKey.types = strings.Join(request.Filter.Types, typeSeparator)
+		if !request.Filter.IsZero() {
 			plan.interval = progressInterval
 		}
 	}
 	after := request.After
 	err = s.runRead(ctx, plan, func(view *machine.View, isOverdue bool) (isComplete bool, err error) {
-		err = readbudget.ReadPage(ctx, request.Limit, func(limit readbudget.PageLimit) (_ int, err error) {
-			limited := request
-			limited.Limit = limit.MaxItems
-			page, err = view.ReadEventsWithin(limited, limit.MaxBytes)
-			return readbudget.CountEventBytes(page.Events), err
-		})
+		page, err = s.readEventPage(ctx, view, request)
 		if err != nil {
 			return false, err
 		}
-		page.FoundingID = s.getFoundingID()
 		request.Advance(page)
 		return len(page.Events) > 0 || !page.End || isOverdue && page.Cursor != after, nil
 	})
 	return page, err
+}
+
+// readEventPage schedules a client's long page as background work if it is far from the end of its replay.
+// Each match of a filter can cost the decoding of a block, so a filtered subscription gets short pages.
+func (s *Store) readEventPage(ctx context.Context, view *machine.View, request api.ReadEventsRequest) (page api.EventPage, err error) {
+	readPage := func() (byteCount int, err error) {
+		err = budget.ReadPage(ctx, request.Limit, func(limit budget.PageLimit) (_ int, err error) {
+			request.Limit = limit.MaxItems
+			page, err = view.ReadEventsWithin(request, limit.MaxBytes)
+			byteCount = budget.CountEventBytes(page.Events)
+			return byteCount, err
+		})
+		return byteCount, err
+	}
+	if budget.ClientFrom(ctx) != nil && request.Limit >= minBackgroundPageEvents && countRemainingEvents(view, &request) >= minBackgroundBacklog {
+		if budget.IsSubscription(ctx) && !request.Filter.IsZero() {
+			request.Limit = minBackgroundPageEvents
+		}
+		err = s.scheduler.Run(ctx, background.Replay, readPage)
+	} else {
+		_, err = readPage()
+	}
+	return page, err
+}
+
+// countRemainingEvents returns the count of events that a replay has yet to examine.
+func countRemainingEvents(view *machine.View, request *api.ReadEventsRequest) api.Cursor {
+	head := view.Cursor()
+	if request.Realm != "" {
+		// The read reports the error.
+		position, _ := view.ReadablePosition(request.Realm)
+		head = api.Cursor(position)
+	}
+	if request.Backward && request.After > 0 {
+		return min(request.After, head)
+	}
+	return head - min(request.After, head)
 }
 
 // ListStreams implements api.Store.
@@ -87,7 +122,7 @@ func (s *Store) ListStreams(ctx context.Context, request api.ListStreamsRequest)
 		return list, err
 	}
 	err = s.readOnce(ctx, request.Stale, func(view *machine.View) error {
-		return readbudget.ReadPage(ctx, request.Limit, func(readbudget.PageLimit) (_ int, err error) {
+		return budget.ReadPage(ctx, request.Limit, func(budget.PageLimit) (_ int, err error) {
 			list, err = view.ListStreams(request)
 			return len(list.Streams) * api.MaxStreamBytes, err
 		})
@@ -117,9 +152,8 @@ type readPlan struct {
 	realm       string
 	isStale     bool
 	minPosition api.Position
-	foundingID  *api.FoundingID
-	// checkGeneration, unless it is nil, ends the wait for a minPosition of a replaced history.
-	checkGeneration func(*machine.View) error
+	// checkStart, unless it is nil, ends the wait for a minPosition of a replaced history.
+	checkStart func(*machine.View) error
 	// A read with a non-zero interval is repeated until it is complete: after
 	// each event that watchKey selects, and once per interval.
 	watchKey watchKey
@@ -137,12 +171,9 @@ func (s *Store) readOnce(ctx context.Context, isStale bool, read func(*machine.V
 // runRead returns nil or an *api.Error.
 func (s *Store) runRead(ctx context.Context, plan readPlan, attempt readAttempt) error {
 	if plan.interval > 0 {
-		readbudget.PaceLivePage(ctx)
+		budget.PaceLivePage(ctx)
 	}
 	err := s.admitRead(ctx, plan.isStale)
-	if err == nil {
-		err = s.checkFoundingID(plan.foundingID)
-	}
 	if err == nil && plan.minPosition > 0 {
 		err = s.waitForPosition(ctx, plan)
 	}
@@ -178,31 +209,6 @@ func (s *Store) admitRead(ctx context.Context, isStale bool) error {
 	return nil
 }
 
-// getFoundingID returns the ID of the consensus group, which never changes in a process once it is set.
-func (s *Store) getFoundingID() api.FoundingID {
-	if cached := s.foundingID.Load(); cached != nil {
-		return *cached
-	}
-	id := api.FoundingID(s.consensus.Status().RealmID)
-	if id != "" {
-		s.foundingID.Store(&id)
-	}
-	return id
-}
-
-// checkFoundingID returns an error unless required is nil, empty, api.CurrentFounding or the ID of this realm.
-func (s *Store) checkFoundingID(required *api.FoundingID) error {
-	switch current := s.getFoundingID(); {
-	case current == "":
-		return s.newNoDataError()
-	case required == nil || *required == "" || *required == current || *required == api.CurrentFounding:
-		return nil
-	default:
-		return api.Errorf(api.CodeFailedPrecondition, "the realm of node %s was restored or founded again during this read (founding ID %q, expected %.80q); "+
-			"events already read may be lost and their versions, positions and cursors reused, so read again from the start", s.config.Node, current, *required)
-	}
-}
-
 func (s *Store) newNoDataError() error {
 	return api.Errorf(api.CodeUnavailable, "node %s cannot answer: %s", s.config.Node, cmp.Or(s.consensus.Status().Detail, "it has no data yet"))
 }
@@ -210,7 +216,7 @@ func (s *Store) newNoDataError() error {
 // readView keeps to one view while it waits for data, so its goal does not move under load.
 func (s *Store) readView(ctx context.Context, view *machine.View, attempt readAttempt, isOverdue bool) (isComplete bool, err error) {
 	if view.Position() == 0 {
-		// The realm is not founded, or a snapshot is replacing logs that the read was admitted to.
+		// The realm is not bootstrapped, or a snapshot is replacing logs that the read was admitted to.
 		return false, s.newNoDataError()
 	}
 	err = s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() (err error) {
@@ -224,11 +230,22 @@ func (s *Store) waitForPosition(ctx context.Context, plan readPlan) error {
 	plan.watchKey, plan.interval = watchKey{name: plan.realm + "/", isPrefix: true}, recheckInterval
 	return s.repeatRead(ctx, plan, func(view *machine.View, _ bool) (bool, error) {
 		position, err := view.ReadablePosition(plan.realm)
-		if err == nil && plan.checkGeneration != nil {
-			err = plan.checkGeneration(view)
+		if err == nil && position < plan.minPosition && plan.checkStart != nil {
+			err = selectFinalRefusal(plan.checkStart(view), s.config.Realm)
 		}
 		return position >= plan.minPosition, err
 	})
+}
+
+// selectFinalRefusal returns err if no further event can end it. A history that a mirror does not know may still arrive.
+func selectFinalRefusal(err error, ownRealm string) error {
+	if api.CodeOf(err) != api.CodeFailedPrecondition {
+		return nil
+	}
+	if lost := api.AsError(err, api.CodeInternal).Lost; lost != nil && lost.Realm != ownRealm && lost.First == 1 && lost.Archive == "" {
+		return nil
+	}
+	return err
 }
 
 func (s *Store) repeatRead(ctx context.Context, plan readPlan, attempt readAttempt) error {
@@ -247,7 +264,8 @@ func (s *Store) repeatRead(ctx context.Context, plan readPlan, attempt readAttem
 		select {
 		case <-changed:
 		case <-ticker.C:
-			if waited += plan.interval; waited%recheckInterval != 0 {
+			waited += plan.interval
+			if waited%recheckInterval != 0 {
 				continue
 			}
 			if err := s.admitRead(ctx, plan.isStale); err != nil {

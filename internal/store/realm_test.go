@@ -15,12 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/base/socket"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus"
-	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/socket"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 	"github.com/kolvana/realmlog/internal/transport"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 const (
@@ -55,7 +55,7 @@ type testNode struct {
 	shutDown func() error
 }
 
-// startEmptyRealm starts nodes that are not founded. The parameter configure may be nil.
+// startEmptyRealm starts nodes that are not bootstrapped. The parameter configure may be nil.
 func startEmptyRealm(t *testing.T, configure func(*Config)) *testRealm {
 	r := &testRealm{t: t, configure: configure}
 	for index := range 5 {

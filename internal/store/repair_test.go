@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
+	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // damageLog flips one bit at the given fraction of the first segment in a directory of the store.
@@ -94,7 +94,10 @@ func TestVerifyRepairsAndComparesEveryLog(t *testing.T) {
 
 func TestNodeThatDivergesFromTheMajorityStopsAndIsRebuilt(t *testing.T) {
 	t.Parallel()
-	realm := startRealm(t, useFrequentCheckpoints)
+	realm := startRealm(t, func(config *Config) {
+		useFrequentCheckpoints(config)
+		config.ComparisonInterval = time.Hour
+	})
 	faulty, intact := realm.nodes[0], realm.nodes[1]
 	intact.appendBatches("event", 20)
 	realm.waitUntilEqual()
@@ -114,11 +117,39 @@ func TestNodeThatDivergesFromTheMajorityStopsAndIsRebuilt(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, node == faulty, node.checkDivergence(t.Context(), logs[0]) != nil)
 	}
+
+	// Behind a checkpoint, the altered event survives a restart. No periodic comparison runs.
+	intact.appendBatches("later", 40)
+	realm.waitUntilEqual()
+	expected = intact.replay(api.ReadEventsRequest{})
 	faulty.restart(func() {})
+	faulty.requireDiverged()
+	require.False(t, faulty.consensus.Status().Confirmed)
+	faulty.start()
 	require.Equal(t, expected, faulty.replay(api.ReadEventsRequest{}))
 	names, err := faulty.disk.List(faulty.buildPath())
 	require.NoError(t, err)
 	require.Regexp(t, "^diverged-", names[0])
+}
+
+func (n *testNode) requireDiverged() {
+	waitUntil(n.realm.t, "the diverged node stops", func() bool { return n.lifetime.Err() != nil })
+	require.ErrorIs(n.realm.t, n.shutDown(), ErrDiverged)
+}
+
+func TestNodeThatDivergesWhileItRunsStopsWithoutAScrub(t *testing.T) {
+	t.Parallel()
+	realm := startRealm(t, nil)
+	faulty := realm.nodes[0]
+	faulty.appendEvent("hq/sensor", "first")
+	altered := faulty.replay(api.ReadEventsRequest{})[1]
+	altered.Data = []byte("a flipped bit in memory")
+	require.NoError(t, faulty.OwnLog().Truncate(altered.Position-1))
+	require.NoError(t, faulty.OwnLog().Append([]api.Event{altered}))
+	realm.nodes[1].appendEvent("hq/sensor", "second")
+	faulty.requireDiverged()
+	faulty.start()
+	require.Equal(t, realm.nodes[1].replay(api.ReadEventsRequest{}), faulty.replay(api.ReadEventsRequest{}))
 }
 
 type unreadableMarkerDisk struct{ vfs.FS }

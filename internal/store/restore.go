@@ -1,56 +1,85 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"syscall"
 
 	"github.com/google/uuid"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/store/backup"
 	"github.com/kolvana/realmlog/internal/store/machine"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
-
-var _ api.Maintenance = (*Store)(nil)
 
 // CheckRestoreTarget implements api.Maintenance.
 func (s *Store) CheckRestoreTarget(ctx context.Context) (target api.RestoreTarget, err error) {
-	err = s.runFounding(ctx, func() error {
-		target = api.RestoreTarget{Realm: s.config.Realm, Node: s.config.Node, StagedPosition: s.OwnLog().SealedEnd()}
+	err = s.runBootstrap(ctx, func(format.Version) error {
+		target = api.RestoreTarget{Realm: s.config.Realm, Node: s.config.Node, StagedPosition: s.OwnLog().SealedEnd(), ArchiveURL: s.config.Archive.URL}
 		return nil
 	})
 	return target, err
 }
 
-// Restore implements api.Maintenance. It writes the backup into this node's
-// logs and founds the realm with a snapshot of them, which the other members then fetch.
-func (s *Store) Restore(ctx context.Context, request api.RestoreRequest, input io.Reader) (incarnation api.Incarnation, err error) {
-	err = s.runFounding(ctx, func() error {
-		staging, err := s.stageBackup(input)
-		if err != nil {
-			return classifyStagingError(err)
+// Restore is api.Maintenance.Restore, with search to reach other realms. It writes the backup into this
+// node's logs and bootstraps the realm with a snapshot of them, which the other members then fetch.
+func (s *Store) Restore(ctx context.Context, request api.RestoreRequest, input io.Reader, search CopySearchFunc) (incarnation api.Incarnation, err error) {
+	if err := api.ValidateRealmPatterns(request.IgnoreCopies); err != nil {
+		return incarnation, api.Errorf(api.CodeInvalidArgument, "ignore_copies: %v", err)
+	}
+	if request.IncarnationID != "" {
+		request.IgnoreCopies = []string{"*"}
+	}
+	err = s.runBootstrap(ctx, func(version format.Version) error {
+		source, err := s.openRestoreSource(request, input, version)
+		if err == nil && request.DryRun {
+			incarnation, err = planRestore(ctx, source.Header, request, search)
+		} else if err == nil {
+			incarnation, err = s.restoreBackup(ctx, source, request, search)
 		}
-		var manifest machine.Manifest
-		manifest, incarnation, err = staging.Finish(uuid.NewString(), request.IncarnationID)
-		if err != nil {
-			return classifyStagingError(err)
-		}
-		slog.Warn("founding the realm from a backup", "incarnation", incarnation.ID, "parent_position", incarnation.ParentPosition)
-		if err := s.consensus.Found(ctx, manifest.Encode()); err != nil {
-			return api.AsError(err, api.CodeOutcomeUnknown)
-		}
-		return nil
+		incarnation.UsesArchive = source.isArchive
+		return classifyStagingError(err)
 	})
 	return incarnation, err
 }
 
+func (s *Store) restoreBackup(ctx context.Context, source restoreSource, request api.RestoreRequest, search CopySearchFunc) (api.Incarnation, error) {
+	staging, err := s.stageBackup(source)
+	if err != nil {
+		return api.Incarnation{}, err
+	}
+	var copies []api.LogCopy
+	err = staging.ExtendOwnLog(func(sink transfer.Sink) (err error) {
+		copies, err = search(ctx, newCopySearch(source.Header, request, sink))
+		return cmp.Or(err, checkCopiesAvailable(s.config.Realm, copies))
+	})
+	if err != nil {
+		return api.Incarnation{}, err
+	}
+	manifest, incarnation, err := staging.Finish(uuid.NewString(), request.IncarnationID)
+	if err != nil {
+		return api.Incarnation{}, err
+	}
+	incarnation.Copies = copies
+	slog.Warn("founding the realm from a backup", "incarnation", incarnation.ID, "parent_position", incarnation.ParentPosition, "copies", copies)
+	if err := s.consensus.Bootstrap(ctx, manifest.Encode()); err != nil {
+		return incarnation, api.AsError(err, api.CodeOutcomeUnknown)
+	}
+	return incarnation, nil
+}
+
 func classifyStagingError(err error) error {
 	switch {
+	case err == nil:
+		return nil
 	case errors.Is(err, backup.ErrInvalid), errors.Is(err, eventlog.ErrChainMismatch):
 		return api.AsError(err, api.CodeInvalidArgument)
 	case errors.Is(err, syscall.ENOSPC):
@@ -59,18 +88,46 @@ func classifyStagingError(err error) error {
 	return api.AsError(err, api.CodeInternal)
 }
 
-func (s *Store) stageBackup(input io.Reader) (*machine.Staging, error) {
+// restoreSource is a backup file or a restore point.
+type restoreSource struct {
+	backup.Header
+	addEvents func(*machine.Staging) error
+	isArchive bool
+}
+
+func (s *Store) openBackup(request api.RestoreRequest, input io.Reader) (restoreSource, error) {
 	reader, err := backup.NewReader(input)
+	if err == nil {
+		err = s.machine.CheckBackupRealm(reader.Manifest)
+	}
+	file := restoreSource{Header: reader.Header, addEvents: func(staging *machine.Staging) error { return reader.ReadBlocks(staging.AddBlock) }}
+	if err != nil || s.archive == nil || slices.Contains(request.IgnoreCopies, "*") {
+		return file, err
+	}
+	return s.preferArchive(file)
+}
+
+// openRestoreSource refuses a backup of another realm, or of a higher format version than the members have in common.
+func (s *Store) openRestoreSource(request api.RestoreRequest, input io.Reader, common format.Version) (source restoreSource, err error) {
+	if request.FromArchive != 0 {
+		source, err = s.openRestorePoint(request.FromArchive)
+	} else {
+		source, err = s.openBackup(request, input)
+	}
+	if required := source.Manifest.FormatVersion(); err == nil && required > common {
+		return source, api.Errorf(api.CodeFailedPrecondition, "the backup has format version %d, but a member supports at most version %d; upgrade every node, then repeat the restore", required, common)
+	}
+	return source, err
+}
+
+func (s *Store) stageBackup(source restoreSource) (*machine.Staging, error) {
+	staging, err := s.machine.StartStaging(source.Manifest)
 	if err != nil {
 		return nil, err
 	}
-	staging, err := s.machine.StartStaging(reader.Manifest)
-	if err != nil {
-		return nil, err
-	}
-	staging.IsFullBackup = reader.IsFull
+	staging.IsFullBackup = source.IsFull
 	if err := vfs.WriteFileAtomic(s.config.FS, s.buildPath(stagedMarker), nil); err != nil {
 		return nil, err
 	}
-	return staging, reader.ReadBlocks(staging.AddBlock)
+	return staging, source.addEvents(staging)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
 
@@ -20,8 +21,10 @@ func (n *testNode) takeBackup(request api.BackupRequest) []byte {
 }
 
 func (n *testNode) restoreBackup(data []byte) (api.Incarnation, error) {
-	return n.Restore(n.realm.t.Context(), api.RestoreRequest{}, bytes.NewReader(data))
+	return n.Restore(n.realm.t.Context(), api.RestoreRequest{}, bytes.NewReader(data), findNoCopies)
 }
+
+func findNoCopies(context.Context, CopySearch) ([]api.LogCopy, error) { return nil, nil }
 
 func TestRestoreKeepsEventIDsMirrorsAndCursors(t *testing.T) {
 	t.Parallel()
@@ -71,7 +74,7 @@ func TestRestoreRefusesBadBackupsAndResumesAfterInterruption(t *testing.T) {
 	require.NoError(t, err)
 	remainder := source.takeBackup(api.BackupRequest{Realm: "hq", After: state.StagedPosition})
 	require.Less(t, len(remainder), len(data)*3/4)
-	_, err = target.Restore(t.Context(), api.RestoreRequest{IncarnationID: "absent"}, bytes.NewReader(remainder))
+	_, err = target.Restore(t.Context(), api.RestoreRequest{IncarnationID: "absent"}, bytes.NewReader(remainder), findNoCopies)
 	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
 	_, err = target.restoreBackup(remainder)
 	require.NoError(t, err)
@@ -148,8 +151,15 @@ func TestResolvingAForkEndsTheSubscriptionsOfItsRealm(t *testing.T) {
 	})
 	waitUntil(t, "the reader waits", func() bool { return node.watchers.countWatches() == 1 })
 	require.NoError(t, node.CommitFork(t.Context(), "site", 0, "conflict", Lineage{{ID: "other"}}))
-	_, err := node.ResolveFork(t.Context(), api.ResolveForkRequest{Realm: "site"})
-	require.NoError(t, err)
+	awaitResolution := startCall(t, func() (api.ForkResolution, error) {
+		return node.ResolveFork(t.Context(), api.ResolveForkRequest{Realm: "site"})
+	})
+	waitUntil(t, "the mirror is archived", func() bool { return len(node.machine.View().Histories()) == 2 })
+	successor := machinetest.Open(t, machine.Config{Realm: "site"})
+	successor.RealmID = "other"
+	successor.AppendEvents("new", 1)
+	mirrorOrigin(successor, node)
+	awaitResolution()
 	require.Equal(t, api.CodeFailedPrecondition, awaitCode())
 }
 
@@ -176,10 +186,12 @@ func TestEventsSurviveTheLossOfAllRaftState(t *testing.T) {
 	require.EqualValues(t, 701, incarnation.ParentPosition)
 }
 
-func TestFenceKeepsTheGenerationAndAnUnknownGenerationIsRefused(t *testing.T) {
+func TestFenceKeepsTheHistoryAndAnUnknownHistoryIsRefused(t *testing.T) {
 	t.Parallel()
 	node := startRealm(t, nil).nodes[0]
 	mirrorOrigin(machinetest.NewRealm(t, "site", 10), node)
+	page, err := node.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: "site"})
+	require.NoError(t, err)
 	// The call waits for a watermark that only shipping would commit.
 	ctx, cancel := context.WithCancel(t.Context())
 	awaitFence := startCall(t, func() (api.Code, error) {
@@ -192,12 +204,17 @@ func TestFenceKeepsTheGenerationAndAnUnknownGenerationIsRefused(t *testing.T) {
 	})
 	cancel()
 	awaitFence()
-	readCode := func(realm string, generation api.Generation) api.Code {
-		_, err := node.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: realm, After: 5, Generation: &generation, Stale: true})
+	readCode := func(realm string, after api.Cursor, history api.HistoryID) api.Code {
+		_, err := node.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: realm, After: after, History: history, Stale: true})
 		return api.CodeOf(err)
 	}
-	require.Empty(t, readCode("site", 0))
-	require.Equal(t, api.CodeUnavailable, readCode("site", 1), "another node may be ahead")
-	require.Equal(t, api.CodeFailedPrecondition, readCode("hq", 1))
-	require.Equal(t, api.CodeInvalidArgument, readCode("", 1))
+	const unknownHistory = 0x100
+	require.Empty(t, readCode("site", 5, page.History))
+	require.Empty(t, readCode("site", 50, unknownHistory), "another node may be ahead")
+	require.Equal(t, api.CodeUnavailable, readCode("site", 5, unknownHistory), "another node may have applied a resolved fork")
+	_, err = node.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: "site", After: 5, History: unknownHistory})
+	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
+	for _, realm := range []string{"hq", ""} {
+		require.Equal(t, api.CodeFailedPrecondition, readCode(realm, 5, unknownHistory), realm)
+	}
 }

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
@@ -29,10 +29,11 @@ func (s *Store) retryWhileBlocked(ctx context.Context, timeout time.Duration, op
 	}
 	for {
 		arrived := s.dataArrived.Changed()
-		if err = operation(); !machine.IsBlocked(err) {
+		err = operation()
+		if !machine.IsBlocked(err) {
 			return err
 		}
-		if errors.Is(err, codec.ErrCorrupt) {
+		if errors.Is(err, bincodec.ErrCorrupt) {
 			s.requestRepair()
 		}
 		select {
@@ -60,6 +61,10 @@ func (r retryingMachine) retry(operation func() error) error {
 }
 
 func (r retryingMachine) Apply(entries []consensus.Entry) error {
+	// Applying an entry acknowledges its appends, which the WAL alone cannot restore.
+	if err := r.store.ownDirectory.checkStamp(); err != nil {
+		return err
+	}
 	return r.retry(func() error { return r.Machine.Apply(entries) })
 }
 

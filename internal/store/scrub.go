@@ -2,11 +2,12 @@ package store
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/background"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -25,7 +26,7 @@ func (s *Store) runScrubber(ctx context.Context) error {
 		start := time.Now()
 		logs, _ := s.machine.View().OpenLogs() // runRepairs reports a log that cannot be opened.
 		for _, log := range logs {
-			if err := scrubLog(ctx, log, scrubStepInterval); err != nil && ctx.Err() == nil {
+			if err := s.scrubLog(ctx, log, scrubStepInterval); err != nil && ctx.Err() == nil {
 				slog.Warn("scrubbing failed", "log", log.Name, "error", err)
 			}
 			if err := s.checkDivergence(ctx, log); err != nil {
@@ -39,15 +40,27 @@ func (s *Store) runScrubber(ctx context.Context) error {
 
 // scrubLog checks every block and index file of log, with a pause after each
 // step. The log then reports damaged blocks; a damaged index is rebuilt.
-func scrubLog(ctx context.Context, log machine.Log, pause time.Duration) error {
-	next, err := log.Events.Scrub(0, scrubStepBytes)
-	for next != 0 && err == nil && notify.Sleep(ctx, pause) == nil {
+func (s *Store) scrubLog(ctx context.Context, log machine.Log, pause time.Duration) error {
+	var next api.Position
+	err := s.runScrubSteps(ctx, pause, func() (_ bool, err error) {
 		next, err = log.Events.Scrub(next, scrubStepBytes)
+		return next == 0, err
+	})
+	if err != nil || log.Indexed == nil {
+		return err
 	}
-	for isDone := log.Indexed == nil; !isDone && err == nil && ctx.Err() == nil; {
-		if isDone, err = log.Indexed.ScrubIndexes(scrubStepBytes); !isDone {
-			_ = notify.Sleep(ctx, pause)
+	return s.runScrubSteps(ctx, pause, func() (bool, error) { return log.Indexed.ScrubIndexes(scrubStepBytes) })
+}
+
+func (s *Store) runScrubSteps(ctx context.Context, pause time.Duration, step func() (isDone bool, err error)) (err error) {
+	for isDone := false; !isDone && err == nil; {
+		err = s.scheduler.Run(ctx, background.Maintenance, func() (_ int, err error) {
+			isDone, err = step()
+			return 0, err
+		})
+		if !isDone && err == nil {
+			err = notify.Sleep(ctx, pause)
 		}
 	}
-	return errors.Join(err, ctx.Err())
+	return err
 }

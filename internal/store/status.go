@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 // readinessLag is how long a running node's mirrors may trail the watermarks before it is not ready.
@@ -20,13 +21,21 @@ func (s *Store) Status() api.Status {
 	status := api.Status{
 		Realm: s.config.Realm, Node: s.config.Node, State: current.State, Leader: current.Leader, Term: current.Term,
 		Position: view.Position(), Cursor: view.Cursor(), Detail: current.Detail, Members: slices.Clone(current.DurableMembers),
+		FormatVersion: int(current.FormatVersion), MaxFormatVersion: int(format.Newest),
+	}
+	status.DiscardedAppends = s.DiscardedAppends()
+	status.Storage = s.readStorageStatus(view)
+	status.Clock = s.consensus.ClockStatus()
+	if offset := view.CommitTime().Sub(status.Clock.Time); offset > api.ClockTolerance {
+		status.Clock.CommitTimeOffset = api.Duration(offset)
 	}
 	if current.Confirmed && !current.Damaged {
 		// Under load a mirror is always a moment behind, so the node is compared
 		// with an earlier view, but with none from before its confirmation.
 		s.readinessTarget.CompareAndSwap(nil, view)
-		err := cmp.Or(s.readinessTarget.Load(), view).CheckMirrorsWhole()
-		if status.Ready = err == nil; !status.Ready {
+		err := cmp.Or(s.readinessTarget.Load(), view).CheckMirrorsCaughtUp()
+		status.Ready = err == nil
+		if !status.Ready {
 			status.Detail = cmp.Or(status.Detail, err.Error())
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,15 +15,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/background"
+	"github.com/kolvana/realmlog/internal/base/memory"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus"
-	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/archive"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/store/discarded"
 	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/peercall"
 	"github.com/kolvana/realmlog/internal/transport"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
+
+const raftDirectory = "raft"
 
 // Config configures a Store. A zero duration or size selects the default.
 type Config struct {
@@ -34,27 +42,52 @@ type Config struct {
 	Members   []api.Member
 	// Network reaches the other nodes of the realm.
 	Network transport.Network
+	// HasNoUplink is as in machine.Config.
+	HasNoUplink bool
 	// Now is the wall clock; nil selects time.Now.
 	Now func() time.Time
 
 	// Consensus has the timing and the checkpoint thresholds. Open sets its other fields.
 	Consensus consensus.Config
-	Resources storage.ResourceOptions
+	Resources indexedlog.ResourceOptions
+	Archive   ArchiveConfig
+	Retention RetentionConfig
 	// MinFreeBytes is the free disk space below which appends are refused. Default: 256 MiB.
 	MinFreeBytes uint64
 	// ReadTimeout bounds the wait of a read for mirrored events or a repair. Default: 5 s.
 	ReadTimeout time.Duration
 	// ScrubInterval is the shortest pause between two passes of the scrubber. Default: 1 min.
 	ScrubInterval time.Duration
+	// ComparisonInterval separates the comparisons of the chain hashes of new events with a peer. Default: 1 s.
+	ComparisonInterval time.Duration
 }
 
 // Store is the event store of one node. Its methods are safe for concurrent use.
 type Store struct {
-	config    Config
-	lock      io.Closer
-	resources *storage.Resources
-	machine   *machine.Machine
-	consensus *consensus.Node
+	config        Config
+	lock          io.Closer
+	resources     *indexedlog.Resources
+	scheduler     *background.Scheduler
+	machine       *machine.Machine
+	consensus     *consensus.Node
+	segmentClient *peercall.Client
+
+	// archive is nil without Config.Archive.
+	archive      *archive.Reader
+	archiveClock archiveClock
+	storageState storageState
+	// upstreamMark is the argument of ObserveArchivedMark until it is checked.
+	upstreamMark atomic.Pointer[event.Mark]
+	uplink       atomic.Pointer[Uplink]
+
+	floorError, fileDeletionError atomic.Pointer[error]
+
+	ownDirectory, mergeDirectory openDirectory
+
+	discarded        discarded.Directory
+	discardedAppends atomic.Uint64
+	// wasStaged means that this process has removed stagedMarker.
+	wasStaged atomic.Bool
 
 	// lifetime is canceled when the store stops.
 	lifetime  context.Context
@@ -66,16 +99,15 @@ type Store struct {
 	// dataArrived signals that a mirror has advanced or a block was repaired.
 	dataArrived     notify.Broadcaster
 	repairRequests  chan struct{}
+	repairOverLinks atomic.Pointer[LinkRepairFunc]
 	repairMutex     sync.Mutex
 	damagedRanges   atomic.Uint64
 	repairedRanges  atomic.Uint64
 	reserve         *machine.DiskReserve
 	readinessTarget atomic.Pointer[machine.View]
-	// foundingMutex allows one Init or Restore at a time.
-	foundingMutex sync.Mutex
-	verifyMutex   sync.Mutex
-	// foundingID is cached, so that reads do not take the consensus mutex for it.
-	foundingID atomic.Pointer[api.FoundingID]
+	// bootstrapMutex allows one Init or Restore at a time.
+	bootstrapMutex sync.Mutex
+	verifyMutex    sync.Mutex
 }
 
 // Open locks config.Directory, recovers its state and registers the peer protocols.
@@ -83,6 +115,10 @@ func Open(config Config) (*Store, error) {
 	config.MinFreeBytes = cmp.Or(config.MinFreeBytes, 256<<20)
 	config.ReadTimeout = cmp.Or(config.ReadTimeout, 5*time.Second)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, time.Minute)
+	config.ComparisonInterval = cmp.Or(config.ComparisonInterval, time.Second)
+	config.Archive.Interval = cmp.Or(config.Archive.Interval, DefaultArchiveInterval)
+	config.Resources.SegmentBytes = cmp.Or(config.Resources.SegmentBytes, config.Retention.computeSegmentBytes())
+	config.Resources.Memory = cmp.Or(config.Resources.Memory, memory.ComputeBudget(config.Archive.Store != nil))
 	config.Resources.EncodeInBackground = true
 	if err := config.FS.MkdirAll(config.Directory); err != nil {
 		return nil, err
@@ -91,26 +127,43 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock the data directory: %w", err)
 	}
-	s := &Store{config: config, lock: lock, resources: storage.NewResources(config.Resources), repairRequests: make(chan struct{}, 1)}
+	s := &Store{config: config, lock: lock, resources: indexedlog.NewResources(config.Resources), repairRequests: make(chan struct{}, 1)}
+	s.scheduler = background.NewScheduler(runtime.GOMAXPROCS(0))
+	s.discarded = discarded.NewDirectory(config.FS, config.Directory)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.segmentClient = s.newSegmentClient()
+	s.archive = s.newArchiveReader()
 	if err := s.openComponents(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.reserve.CheckFreeSpace()
 	config.Network.Handle(TransferChannel, s.serveTransfer)
+	config.Network.Handle(segmentChannel, s.serveSegments)
 	config.Network.Handle(probeChannel, s.serveProbe)
 	return s, nil
 }
 
 func (s *Store) openComponents() (err error) {
-	if err := s.setAsideDivergedLogs(); err != nil {
+	if err := vfs.QuarantineCorruptEntries(s.config.FS, s.config.Directory); err != nil {
+		return err
+	}
+	if err := s.quarantineDivergedLogs(); err != nil {
 		return err
 	}
 	s.machine, err = machine.Open(machine.Config{
-		FS: s.config.FS, Directory: s.buildPath(), Realm: s.config.Realm,
-		Resources: s.resources, Fetch: s.fetchFromPeers, OnChange: s.handleChange,
+		FS: s.config.FS, Directory: s.buildPath(), Realm: s.config.Realm, Node: s.config.Node,
+		CallPeers: s.callPeers, IsStorageNode: s.isStorageNode, PaceRepair: s.paceRepair, Archive: s.archive, CallUplink: s.callUplink,
+		HasNoUplink: s.config.HasNoUplink, Resources: s.resources, Fetch: s.fetchFromPeers, OnChange: s.handleChange, BeforeDiscard: s.keepTruncated,
 		IsConfirmed: func() bool { return s.consensus.Status().Confirmed },
 	})
+	if err != nil {
+		return err
+	}
+	s.ownDirectory, err = s.stampDirectory(machine.OwnDirectory)
+	if err != nil {
+		return err
+	}
+	s.mergeDirectory, err = s.stampDirectory(machine.MergeDirectory)
 	if err != nil {
 		return err
 	}
@@ -119,8 +172,9 @@ func (s *Store) openComponents() (err error) {
 		ReadStatus: func() consensus.Status { return s.consensus.Status() },
 	}
 	config := s.config.Consensus
-	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, int64(s.config.Resources.CacheShare*core.DefaultCheckpointBytes))
-	config.FS, config.Directory = s.config.FS, filepath.Join(s.config.Directory, "raft")
+	config.Memory = s.config.Resources.Memory
+	config.FS, config.Directory = s.config.FS, filepath.Join(s.config.Directory, raftDirectory)
+	config.KeepDropped, config.CheckState = s.keepDropped, s.compareWithLeader
 	config.Realm, config.Node, config.Members = s.config.Realm, s.config.Node, s.config.Members
 	config.Network, config.Now, config.Machine = s.config.Network, s.config.Now, retryingMachine{Machine: s.machine, store: s}
 	s.consensus, err = consensus.Open(config)
@@ -128,7 +182,12 @@ func (s *Store) openComponents() (err error) {
 }
 
 // ClearCaches drops what only speeds up reads.
-func (s *Store) ClearCaches() { s.resources.ClearCaches() }
+func (s *Store) ClearCaches() {
+	s.resources.ClearCaches()
+	if s.archive != nil {
+		s.archive.ClearCache()
+	}
+}
 
 // buildPath returns a path below the store's part of the data directory.
 func (s *Store) buildPath(names ...string) string {
@@ -142,7 +201,8 @@ func (s *Store) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, s.stop)
 	for _, run := range []func(context.Context) error{
 		s.consensus.Run, s.resources.Run, s.runMirrorMonitors, s.runDiskMonitor,
-		s.runReadinessMonitor, s.runRepairs, s.runScrubber, s.unstageOnceFounded,
+		s.runReadinessMonitor, s.runRepairs, s.runScrubber, s.unstageOnceBootstrapped,
+		s.runComparisons, s.runDiscardMonitor, s.runArchiver, s.runRetention, s.runFloorWriter, s.runFileDeletion,
 	} {
 		group.Go(func() error {
 			if err := run(ctx); ctx.Err() == nil {
@@ -151,13 +211,19 @@ func (s *Store) Run(ctx context.Context) error {
 			return nil
 		})
 	}
-	return errors.Join(group.Wait(), s.Close())
+	err := group.Wait()
+	if errors.Is(err, ErrDiverged) {
+		// Without the marker the result is not ErrDiverged, because another Open would change nothing.
+		err = cmp.Or(s.markDiverged(), err)
+	}
+	return errors.Join(err, s.Close())
 }
 
 // Close releases the files of a store that is not running.
 func (s *Store) Close() (err error) {
 	s.closeOnce.Do(func() {
-		if s.stop(); s.machine != nil {
+		s.stop()
+		if s.machine != nil {
 			err = s.machine.Close()
 		}
 		err = errors.Join(err, s.lock.Close())
@@ -168,11 +234,17 @@ func (s *Store) Close() (err error) {
 // Realm returns the name of the store's realm.
 func (s *Store) Realm() string { return s.config.Realm }
 
+// FormatVersion returns the realm's format version, as far as this node has applied its log.
+func (s *Store) FormatVersion() format.Version { return s.machine.View().FormatVersion() }
+
 // Consensus returns the node's member of the realm's Raft group.
 func (s *Store) Consensus() *consensus.Node { return s.consensus }
 
+// Scheduler returns the scheduler of the node's background work.
+func (s *Store) Scheduler() *background.Scheduler { return s.scheduler }
+
 // OwnLog returns the realm's own log. On a confirmed node it holds committed events only.
-func (s *Store) OwnLog() *storage.Log { return s.machine.OwnLog() }
+func (s *Store) OwnLog() *indexedlog.Log { return s.machine.OwnLog() }
 
 // Append is AppendAll for one request.
 func (s *Store) Append(appends []api.StreamAppend, done api.AppendCallback) {
@@ -186,6 +258,9 @@ func (s *Store) AppendAll(requests []event.AppendRequest, done event.OutcomeHand
 		if err := machine.ValidateAppend(s.config.Realm, appends); err != nil {
 			return err
 		}
+		if err := s.machine.View().CheckExpectedHistories(appends); err != nil {
+			return err
+		}
 		return s.reserve.CheckAdmission()
 	})
 	if len(requests) > 0 {
@@ -195,13 +270,25 @@ func (s *Store) AppendAll(requests []event.AppendRequest, done event.OutcomeHand
 
 // commit proposes command and waits until this node has applied it.
 func (s *Store) commit(ctx context.Context, command []byte) error {
+	_, err := s.commitWithResults(ctx, command)
+	return err
+}
+
+func (s *Store) commitWithResults(ctx context.Context, command []byte) ([]api.AppendResult, error) {
+	if err := s.machine.View().CheckCommandFormat(command); err != nil {
+		return nil, err
+	}
+	var results []api.AppendResult
 	outcome := make(chan error, 1)
-	s.consensus.Propose(machine.NewProposal(command, func(_ []api.AppendResult, err error) { outcome <- err }))
+	s.consensus.Propose(machine.NewProposal(command, func(answer []api.AppendResult, err error) {
+		results = answer
+		outcome <- err
+	}))
 	select {
 	case err := <-outcome:
-		return err
+		return results, err
 	case <-ctx.Done():
-		return api.AsError(ctx.Err(), api.CodeOutcomeUnknown)
+		return nil, api.AsError(ctx.Err(), api.CodeOutcomeUnknown)
 	}
 }
 

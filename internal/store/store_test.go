@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 func TestOneOfManyWritersWinsAndEveryNodeReadsIt(t *testing.T) {
@@ -84,7 +84,7 @@ func TestOnlyStaleReadsWorkWithoutMajorityAndOnlyOnIntactNodes(t *testing.T) {
 	require.Equal(t, api.CodeUnavailable, api.CodeOf(err))
 }
 
-func TestEmptyNodeInstallsSnapshotAndIsReadyOnceItsMirrorsAreWhole(t *testing.T) {
+func TestEmptyNodeInstallsSnapshotAndIsReadyOnceItsMirrorsAreCaughtUp(t *testing.T) {
 	t.Parallel()
 	realm := startRealm(t, func(config *Config) {
 		useFrequentCheckpoints(config)
@@ -141,8 +141,8 @@ func TestWaitingReadsReturnTheAwaitedEvent(t *testing.T) {
 
 	page, err := reader.readEvents(api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: "hq/absent"}, Wait: true})
 	require.NoError(t, err)
-	require.NotEmpty(t, page.FoundingID)
-	require.Equal(t, api.EventPage{Cursor: 13, End: true, FoundingID: page.FoundingID}, page, "a filtered wait reports its progress")
+	require.NotEmpty(t, page.Token)
+	require.Equal(t, api.EventPage{Cursor: 13, End: true, History: page.History, Token: page.Token}, page, "a filtered wait reports its progress")
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	_, err = reader.ReadEvents(ctx, api.ReadEventsRequest{After: page.Cursor, Wait: true})
@@ -174,7 +174,7 @@ func TestEventsWakeOnlyTheReadersOfTheirStreams(t *testing.T) {
 		}
 	}
 	require.ElementsMatch(t, []watchKey{
-		{"hq/sensor-42", false}, {"hq/sensor-42", true}, {"hq/sensor-4", true}, {"site/sensor-0", false}, {"site/sensor-0", true},
+		{name: "hq/sensor-42"}, {name: "hq/sensor-42", isPrefix: true}, {name: "hq/sensor-4", isPrefix: true}, {name: "site/sensor-0"}, {name: "site/sensor-0", isPrefix: true},
 	}, woken)
 }
 
@@ -264,11 +264,12 @@ func checkLargestAppend(t *testing.T) {
 	})
 	_, err := realm.nodes[0].appendWithRetries(appends)
 	require.NoError(t, err)
-	require.Len(t, awaitPage().Events, api.MaxAppendEvents)
+	page := awaitPage()
+	require.Len(t, page.Events, api.MaxAppendEvents)
 	results, err := realm.nodes[1].appendWithRetries(appends)
 	require.NoError(t, err)
 	for index, result := range results {
-		require.Equal(t, api.AppendResult{Stream: appends[index].Stream, Position: api.Position(index + 2), Duplicate: true}, result)
+		require.Equal(t, api.AppendResult{Stream: appends[index].Stream, Position: api.Position(index + 2), History: page.History, Duplicate: true}, result)
 	}
 }
 
@@ -286,7 +287,8 @@ func TestRequestsOfOneCallHaveIndependentOutcomes(t *testing.T) {
 	unanswered.Add(len(requests))
 	node.AppendAll(requests, func(tag uint64, results []api.AppendResult, err error) {
 		defer unanswered.Done()
-		if outcomes[tag] = string(api.CodeOf(err)); err == nil {
+		outcomes[tag] = string(api.CodeOf(err))
+		if err == nil {
 			outcomes[tag] = fmt.Sprint(results[0].Stream, "@", results[0].LastVersion)
 		}
 	})

@@ -1,5 +1,5 @@
 // Package store runs the state machine of a realm on one node: it proposes
-// appends, serves reads, and keeps the node's logs whole.
+// appends, serves reads, and keeps the node's logs complete.
 package store
 
 import (

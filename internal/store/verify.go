@@ -20,17 +20,24 @@ func (s *Store) Verify(ctx context.Context) (api.VerifyReport, error) {
 	if status := s.consensus.Status(); !status.Confirmed || status.Damaged {
 		report.Problems = append(report.Problems, "the node is not confirmed by its realm: "+status.Detail)
 	}
+	if err := s.checkFiles(); err != nil {
+		report.Problems = append(report.Problems, err.Error())
+	}
 	view, repairedBefore := s.machine.View(), s.RepairedRanges()
-	logs, _ := view.OpenLogs() // CheckMirrorsWhole reports a mirror that cannot be opened.
+	logs, _ := view.OpenLogs() // CheckMirrorsCaughtUp reports a mirror that cannot be opened.
 	timedOutPeers := map[string]bool{}
 	for _, log := range logs {
 		logReport, err := s.verifyLog(ctx, view, log, timedOutPeers)
-		if report.Logs = append(report.Logs, logReport); err != nil {
+		report.Logs = append(report.Logs, logReport)
+		if err != nil {
 			report.Problems = append(report.Problems, fmt.Sprintf("log %s: %v", log.Name, err))
 		}
 	}
-	if err := s.retryWhileBlocked(ctx, s.config.ReadTimeout, view.CheckMirrorsWhole); err != nil {
+	if err := s.retryWhileBlocked(ctx, s.config.ReadTimeout, view.CheckMirrorsCaughtUp); err != nil {
 		report.Problems = append(report.Problems, err.Error())
+	}
+	if err := s.verifyArchive(ctx); err != nil {
+		report.Problems = append(report.Problems, "archive: "+err.Error())
 	}
 	report.RepairedRanges = s.RepairedRanges() - repairedBefore
 	return report, s.convertError(ctx, ctx.Err())
@@ -38,10 +45,11 @@ func (s *Store) Verify(ctx context.Context) (api.VerifyReport, error) {
 
 func (s *Store) verifyLog(ctx context.Context, view *machine.View, log machine.Log, timedOutPeers map[string]bool) (api.LogReport, error) {
 	// The repair precedes the scrub, which needs intact blocks to rebuild an index.
-	err := cmp.Or(log.Events.VerifyChain(ctx), s.repairLog(ctx, log), scrubLog(ctx, log, 0))
+	err := cmp.Or(log.Events.VerifyChain(ctx), s.repairLog(ctx, log), s.scrubLog(ctx, log, 0))
 	position := log.Committed
 	if log.History != nil {
 		position, _ = view.ReadablePosition(log.Name)
+		err = cmp.Or(err, log.VerifySegmentEnds())
 	}
 	mark, markErr := log.Events.MarkAt(position)
 	result := s.compareWithPeers(ctx, log, position, timedOutPeers)

@@ -5,14 +5,18 @@ import (
 	"sync"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 )
 
 // watchKey selects one stream, or all streams with a prefix.
 type watchKey struct {
 	name     string
 	isPrefix bool
+	// types, unless it is empty, restricts a prefix to the event types that it lists with typeSeparator.
+	types string
 }
+
+const typeSeparator = "\x00"
 
 // watch is shared by the readers that wait for one watchKey.
 type watch struct {
@@ -21,16 +25,17 @@ type watch struct {
 	referenceCount int
 }
 
-// watchers wakes a waiting reader only for events of the streams that it
-// selects. An event costs one lookup for its stream and one for each distinct
+// watchers wakes a waiting reader only for the events that it selects. An event
+// costs one lookup for its stream, one for its type and one for each distinct
 // prefix length, whatever the count of readers. The zero value is ready to use.
 type watchers struct {
 	mutex   sync.Mutex
 	watches map[watchKey]*watch
-	// streamCount and prefixLengths count the keys of each form.
+	// watchesByType has the keys with types. streamCount and prefixLengths count the other keys of each form.
+	watchesByType map[string]map[*watch]bool
 	streamCount   int
 	prefixLengths map[int]int
-	// selectiveCounts counts, by realm, the keys that select only some of its streams.
+	// selectiveCounts counts, by realm, the keys that select only some of its events. Those of the realm "" apply to all.
 	selectiveCounts map[string]int
 }
 
@@ -40,10 +45,11 @@ func (w *watchers) add(key watchKey) *watch {
 	defer w.mutex.Unlock()
 	if w.watches == nil {
 		w.watches, w.prefixLengths, w.selectiveCounts = map[watchKey]*watch{}, map[int]int{}, map[string]int{}
+		w.watchesByType = map[string]map[*watch]bool{}
 	}
 	if w.watches[key] == nil {
 		w.watches[key] = &watch{key: key}
-		w.countKey(key, 1)
+		w.countWatch(w.watches[key], 1)
 	}
 	w.watches[key].referenceCount++
 	return w.watches[key]
@@ -52,26 +58,49 @@ func (w *watchers) add(key watchKey) *watch {
 func (w *watchers) remove(removed *watch) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if removed.referenceCount--; removed.referenceCount == 0 {
+	removed.referenceCount--
+	if removed.referenceCount == 0 {
 		delete(w.watches, removed.key)
-		w.countKey(removed.key, -1)
+		w.countWatch(removed, -1)
 	}
 }
 
-func (w *watchers) countKey(key watchKey, delta int) {
-	if key.isPrefix {
+func (w *watchers) countWatch(counted *watch, delta int) {
+	key := counted.key
+	switch {
+	case key.types != "":
+		w.indexTypes(counted, delta > 0)
+	case key.isPrefix:
 		addCount(w.prefixLengths, len(key.name), delta)
-	} else {
+	default:
 		w.streamCount += delta
 	}
-	if realm, name := api.SplitStream(key.name); name != "" {
+	if realm, name := api.SplitStream(key.name); name != "" || key.types != "" {
 		addCount(w.selectiveCounts, realm, delta)
+	}
+}
+
+func (w *watchers) indexTypes(indexed *watch, isAdded bool) {
+	for eventType := range strings.SplitSeq(indexed.key.types, typeSeparator) {
+		watches := w.watchesByType[eventType]
+		switch {
+		case isAdded && watches == nil:
+			w.watchesByType[eventType] = map[*watch]bool{indexed: true}
+		case isAdded:
+			watches[indexed] = true
+		default:
+			delete(watches, indexed)
+			if len(watches) == 0 {
+				delete(w.watchesByType, eventType)
+			}
+		}
 	}
 }
 
 // addCount keeps no count of 0 in counts.
 func addCount[Key comparable](counts map[Key]int, key Key, delta int) {
-	if counts[key] += delta; counts[key] == 0 {
+	counts[key] += delta
+	if counts[key] == 0 {
 		delete(counts, key)
 	}
 }
@@ -79,15 +108,15 @@ func addCount[Key comparable](counts map[Key]int, key Key, delta int) {
 func (w *watchers) countSelectiveWatches(realm string) int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.selectiveCounts[realm]
+	return w.selectiveCounts[realm] + w.selectiveCounts[""]
 }
 
 func (w *watchers) notifyEvents(events []api.Event) {
-	w.notifyStreams(len(events), func(index int) string { return events[index].Stream })
+	w.notifyHeaders(len(events), func(index int) string { return events[index].Stream }, func(index int) string { return events[index].Type })
 }
 
-// notifyStreams wakes the readers that select any of count streams.
-func (w *watchers) notifyStreams(count int, getStream func(index int) string) {
+// notifyHeaders wakes the readers that select any of count events.
+func (w *watchers) notifyHeaders(count int, getStream, getType func(index int) string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	// Consecutive events often share a key. The zero key selects nothing.
@@ -103,6 +132,13 @@ func (w *watchers) notifyStreams(count int, getStream func(index int) string) {
 	}
 	for index := 0; index < count && w.streamCount > 0; index++ {
 		notifyKey(watchKey{name: getStream(index)})
+	}
+	for index := 0; index < count && len(w.watchesByType) > 0; index++ {
+		for found := range w.watchesByType[getType(index)] {
+			if strings.HasPrefix(getStream(index), found.key.name) {
+				found.Broadcast()
+			}
+		}
 	}
 	for length := range w.prefixLengths {
 		for index := range count {

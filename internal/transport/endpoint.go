@@ -9,8 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/socket"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/base/socket"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 const (
@@ -33,6 +34,8 @@ type Endpoint struct {
 	Security Security
 	// DialSocket opens a socket; nil selects TCP.
 	DialSocket func(ctx context.Context, address string) (net.Conn, error)
+	// MinFormat returns the version that the other end must support; nil selects format.Oldest.
+	MinFormat func() format.Version
 
 	handlers sync.Map
 }
@@ -106,5 +109,6 @@ func (e *Endpoint) serveSocket(ctx context.Context, stream net.Conn) {
 		return
 	}
 	_ = stream.SetDeadline(time.Time{})
+	conn.Socket, _ = stream.(*socket.Conn)
 	handler(ctx, conn)
 }

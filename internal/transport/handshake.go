@@ -8,19 +8,30 @@ import (
 	"net"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 const (
-	helloMagic      = "RLOG"
+	helloMagic = "RLOG"
+	// protocolVersion covers only the framing of hello, in which the ends negotiate everything else.
 	protocolVersion = 1
 )
 
 // hello is the one message that each end sends. Its frame follows helloMagic and protocolVersion.
 type hello struct {
-	Realm   string  `json:"realm"`
-	Node    string  `json:"node"`
-	Channel Channel `json:"channel,omitempty"`
-	Refusal string  `json:"refusal,omitempty"`
+	Realm   string       `json:"realm"`
+	Node    string       `json:"node"`
+	Channel Channel      `json:"channel,omitempty"`
+	Refusal string       `json:"refusal,omitempty"`
+	Formats format.Range `json:"formats,omitzero"`
+}
+
+func (e *Endpoint) newHello(channel Channel) hello {
+	message := hello{Realm: e.Local.Realm, Node: e.Local.Node, Channel: channel, Formats: format.Supported()}
+	if e.MinFormat != nil {
+		message.Formats.Min = max(message.Formats.Min, e.MinFormat())
+	}
+	return message
 }
 
 func (h hello) identity() Identity { return Identity{Realm: h.Realm, Node: h.Node} }
@@ -65,7 +76,8 @@ func (e *Endpoint) runClientHandshake(ctx context.Context, stream net.Conn, expe
 			_ = stream.Close()
 		}
 	}()
-	if err := writeHello(stream, hello{Realm: e.Local.Realm, Node: e.Local.Node, Channel: channel}); err != nil {
+	request := e.newHello(channel)
+	if err := writeHello(stream, request); err != nil {
 		return nil, err
 	}
 	reply, err := readHello(stream)
@@ -78,10 +90,14 @@ func (e *Endpoint) runClientHandshake(ctx context.Context, stream net.Conn, expe
 	if reply.Realm != expected.Realm || expected.Node != "" && reply.Node != expected.Node {
 		return nil, fmt.Errorf("reached node %q of realm %q, expected node %q of realm %q", reply.Node, reply.Realm, expected.Node, expected.Realm)
 	}
+	version, err := request.Formats.Negotiate(reply.Formats)
+	if err != nil {
+		return nil, fmt.Errorf("node %q: %w", reply.Node, err)
+	}
 	if reply.Refusal != "" {
 		return nil, fmt.Errorf("node %q refused the connection: %s", reply.Node, reply.Refusal)
 	}
-	return &Conn{Conn: stream, Remote: reply.identity()}, nil
+	return &Conn{Conn: stream, Remote: reply.identity(), Format: version}, nil
 }
 
 func (e *Endpoint) runServerHandshake(ctx context.Context, stream net.Conn) (conn *Conn, handler Handler, err error) {
@@ -95,11 +111,15 @@ func (e *Endpoint) runServerHandshake(ctx context.Context, stream net.Conn) (con
 	if err == nil {
 		handler, err = e.selectHandler(request, proven)
 	}
-	reply := hello{Realm: e.Local.Realm, Node: e.Local.Node}
+	reply := e.newHello("")
+	conn = &Conn{Conn: stream, Remote: request.identity()}
+	if err == nil {
+		conn.Format, err = reply.Formats.Negotiate(request.Formats)
+	}
 	if err != nil {
 		reply.Refusal = err.Error()
 	}
-	return &Conn{Conn: stream, Remote: request.identity()}, handler, errors.Join(err, writeHello(stream, reply))
+	return conn, handler, errors.Join(err, writeHello(stream, reply))
 }
 
 func (e *Endpoint) selectHandler(request hello, proven Identity) (Handler, error) {

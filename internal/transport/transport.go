@@ -5,7 +5,8 @@ import (
 	"context"
 	"net"
 
-	"github.com/kolvana/realmlog/internal/socket"
+	"github.com/kolvana/realmlog/internal/base/socket"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 // Channel names the protocol of a connection. Each connection has its own
@@ -23,7 +24,9 @@ type Conn struct {
 	net.Conn
 	// Remote is proven by its certificate if the transport uses TLS.
 	Remote Identity
-	// Socket is the TCP socket below a dialed connection, or nil.
+	// Format is the highest version that both processes support.
+	Format format.Version
+	// Socket is the TCP socket below the connection, or nil.
 	Socket *socket.Conn
 }
 

@@ -1,4 +1,4 @@
-// Package architecture_test checks the code against the package table of docs/architecture.md.
+// Package architecture_test checks the code against the package table of docs/internals/architecture.md.
 package architecture_test
 
 import (
@@ -21,7 +21,7 @@ var repository = os.DirFS("../..")
 
 // readLayers returns the directories in the first column of the table, from the top.
 func readLayers(t *testing.T) (layers []string) {
-	page, err := fs.ReadFile(repository, "docs/architecture.md")
+	page, err := fs.ReadFile(repository, "docs/internals/architecture.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(page), "\n## Packages\n")
 	section, _, _ = strings.Cut(section, "\n## ")
@@ -83,12 +83,12 @@ func TestEveryPackageIsInALayerAndImportsPointDown(t *testing.T) {
 	for directory, imports := range readImports(t) {
 		index := findLayer(layers, directory)
 		hasPackage[index] = true
-		assert.NotEqual(t, -1, index, "add %s to the package table of docs/architecture.md", directory)
+		assert.NotEqual(t, -1, index, "add %s to the package table of docs/internals/architecture.md", directory)
 		for _, imported := range imports {
 			assert.GreaterOrEqual(t, findLayer(layers, imported), index, "%s imports %s, which is not below it", directory, imported)
 		}
 	}
 	for index, layer := range layers {
-		assert.True(t, hasPackage[index], "docs/architecture.md lists %s, which has no package", layer)
+		assert.True(t, hasPackage[index], "docs/internals/architecture.md lists %s, which has no package", layer)
 	}
 }

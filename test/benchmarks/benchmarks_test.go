@@ -16,7 +16,7 @@ import (
 	"github.com/kolvana/realmlog/test/harness"
 )
 
-const smallCatchup = "--sites=2 --events=5000 --streams=100 --rate=50 --hq-rate=50 --warmup=0 --baseline=1s --steady-state=1s --link-mbit-s=1 --rtt=40ms"
+const smallCatchup = "--sites=2 --ids=uuidv4 --events=5000 --streams=100 --rate=50 --hq-rate=50 --warmup=0 --baseline=1s --steady-state=1s --link-mbit-s=1 --rtt=40ms"
 
 // startBenchmark splits words at spaces and passes each of pathArguments as it is.
 func startBenchmark(t *testing.T, words string, pathArguments ...string) *harness.BackgroundCommand {
@@ -105,6 +105,7 @@ func requireCatchupOverSlowLinks(t *testing.T, result bench.CatchupResult) {
 	require.GreaterOrEqual(t, result.FreshnessP99, 20.0)
 	require.Positive(t, result.WorstSite.P99During)
 	require.Positive(t, result.HQ.P99During)
+	require.Positive(t, result.StreamReadP50)
 }
 
 func TestCatchupWithLiveRuns(t *testing.T) {
@@ -128,9 +129,41 @@ func TestCatchupWithFaultsViolatesTheGate(t *testing.T) {
 	require.False(t, result.GateHolds)
 }
 
+func TestCatchupWithStorageNodesAConsumerAndASlowNode(t *testing.T) {
+	t.Parallel()
+	result := runBenchmark[bench.CatchupResult](t, "catchup --nodes=1 --hq-nodes=1 --hq-storage-nodes=3 --consumers=1 --faults=hq-slow --fault-delay=0 "+smallCatchup)
+	requireCatchupOverSlowLinks(t, result)
+	require.Equal(t, 1, result.InjectedFaults)
+	require.Positive(t, result.ReplayedSeconds)
+}
+
 func TestCatchupWithOneCommandPerMachine(t *testing.T) {
 	t.Parallel()
 	runCatchupRoles(t)
+}
+
+func TestCatchupWithGroupMembersOnSeparateMachines(t *testing.T) {
+	t.Parallel()
+	common := fmt.Sprintf(" --hq-hosts=127.0.0.1 --hq-base-port=%d --nodes=1 --consumers=2 --shard-by=origin %s", harness.ReservePorts(t, 4), smallCatchup)
+	startBenchmark(t, "catchup hq-node --node-number=1"+common)
+	var roles []*harness.BackgroundCommand
+	for _, role := range []string{"consumers --local-consumers=1", "consumers --local-consumers=1", "site --site-number=1", "site --site-number=2", "hq-load"} {
+		roles = append(roles, startBenchmark(t, "catchup "+role+common))
+	}
+	paths := saveCatchupParts(t, roles)
+	require.Positive(t, runBenchmark[bench.CatchupResult](t, "catchup merge", paths...).ReplayedSeconds)
+	require.Contains(t, startBenchmark(t, "catchup merge", paths[1:]...).WaitForExit().Stderr, "expected results of 2 consumers, but got 1")
+}
+
+// saveCatchupParts waits for each of roles and writes its output to a file.
+func saveCatchupParts(t *testing.T, roles []*harness.BackgroundCommand) (paths []string) {
+	for _, role := range roles {
+		waitForResult[bench.CatchupPart](t, role)
+		path := filepath.Join(t.TempDir(), "part.json")
+		require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+role.ReadOutput().Stdout+"\r\n"), 0o600))
+		paths = append(paths, path)
+	}
+	return paths
 }
 
 func runCatchupRoles(t *testing.T, flags ...string) {
@@ -140,13 +173,7 @@ func runCatchupRoles(t *testing.T, flags ...string) {
 		roles = append(roles, startBenchmark(t, "catchup "+role+common, flags...))
 		hqNodes = append(hqNodes, startBenchmark(t, fmt.Sprint("catchup hq-node --node-number=", len(roles), common), flags...))
 	}
-	var paths []string
-	for _, role := range roles {
-		waitForResult[bench.CatchupPart](t, role)
-		path := filepath.Join(t.TempDir(), "part.json")
-		require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+role.ReadOutput().Stdout+"\r\n"), 0o600))
-		paths = append(paths, path)
-	}
+	paths := saveCatchupParts(t, roles)
 	result := runBenchmark[bench.CatchupResult](t, "catchup merge", paths...)
 	requireCatchupOverSlowLinks(t, result)
 	require.Positive(t, result.Elections)
@@ -175,6 +202,7 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 		"replay --interface=ftp":                  `--interface "ftp"`,
 		"failover --nodes=2":                      "--nodes 2",
 		"catchup --faults=hq-leader --hq-nodes=2": "without a majority",
+		"catchup consumers --local-consumers=1":   "--local-consumers 1",
 		"catchup site --site-number=1":            "--hq-hosts",
 	} {
 		output := harness.RunCommand(t, strings.Fields("bench "+words)...)

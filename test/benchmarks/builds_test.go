@@ -56,3 +56,14 @@ func TestBuildsLeaveNoLiveRunInARunningRealm(t *testing.T) {
 	result := runBenchmark[bench.BuildsResult](t, words+" --duration=1ms --want-rate=0")
 	require.Equal(t, 3+5, result.VerifiedRuns)
 }
+
+func TestBuildScenariosVerifyTheirRuns(t *testing.T) {
+	t.Parallel()
+	for scenario, expectedRunCount := range map[string]int{"shared-inputs": 4 + 3, "rebuilds": 2 * (4 + 1), "chain": 4, "lists": 4, "subscribers": 0, "burst": 4} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			result := runBenchmark[bench.BuildsResult](t, "builds --nodes=1 --hq-nodes=1 --workers=1 --runs=1 --free-slots=2 --duration=200ms --append-rate=50 --size=4 --inputs=3 --scenario="+scenario)
+			require.EqualValues(t, expectedRunCount+int(result.WantToStart.Count), result.SucceededRuns)
+		})
+	}
+}

@@ -50,6 +50,17 @@ func (c *originCheck) checkRefusalDelay(operation *Operation) {
 	}
 }
 
+// mayLackDeletedEvents reports whether operation's realm reads deleted events through an uplink that a fault may have interrupted.
+// A realm that dials no link has the archive. A manifest without links records no faults either.
+func (h *historyCheck) mayLackDeletedEvents(operation *Operation) bool {
+	isUplink := func(link Link) bool { return link[0] == operation.Realm }
+	isRecent := func(fault Fault) bool {
+		return fault.Start <= operation.Return && operation.Call <= fault.End+h.limits.MaxUnavailability
+	}
+	return h.manifest.HasRetention &&
+		(len(h.manifest.Links) == 0 || slices.ContainsFunc(h.manifest.Links, isUplink) && slices.ContainsFunc(h.manifest.Faults, isRecent))
+}
+
 // topology has the links between realms and the periods in which they were blocked.
 type topology struct {
 	linksByRealm   map[string][]Link

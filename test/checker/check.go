@@ -32,6 +32,7 @@ type historyCheck struct {
 	manifest  Manifest
 	limits    Limits
 	topology  topology
+	exported  exportedPrefixes
 	logs      map[string]*realmLog
 }
 
@@ -49,12 +50,15 @@ func Check(directory string, limits Limits) (*Report, error) {
 	}
 	c := &historyCheck{
 		Report:    &Report{Violations: map[Promise][]string{}, Counts: map[string]int{"faults": len(manifest.Faults)}},
-		directory: directory, manifest: manifest, limits: limits, topology: newTopology(manifest), logs: map[string]*realmLog{},
+		directory: directory, manifest: manifest, limits: limits, topology: newTopology(manifest), exported: newExportedPrefixes(manifest), logs: map[string]*realmLog{},
 	}
 	for _, realm := range manifest.Realms {
 		c.logs[realm.Name] = &realmLog{}
 	}
-	for _, checkRealm := range []func(Realm) error{c.checkOrigin, c.checkMergedOrder} {
+	if len(manifest.Readers) > 0 {
+		return c.Report, c.checkRestores()
+	}
+	for _, checkRealm := range []func(Realm) error{c.checkOrigin, c.checkMergedOrder, c.checkConsumerGroups} {
 		var checks errgroup.Group
 		checks.SetLimit(runtime.GOMAXPROCS(0))
 		for _, realm := range manifest.Realms {
@@ -63,6 +67,9 @@ func Check(directory string, limits Limits) (*Report, error) {
 		if err := checks.Wait(); err != nil {
 			return nil, err
 		}
+	}
+	if err := c.checkJobProcesses(); err != nil {
+		return nil, err
 	}
 	c.AcknowledgedEventsPerSecond = float64(c.Counts[countAcknowledgedEvents]) / manifest.LoadEnd.Seconds()
 	return c.Report, nil
@@ -80,21 +87,31 @@ type originCheck struct {
 	acknowledgementTimes []time.Duration
 }
 
-func (h *historyCheck) checkOrigin(realm Realm) error {
+// loadOrigin checks the final log of realm by itself, and passes each event to visit.
+func (h *historyCheck) loadOrigin(realm string, visit func(*LogEvent)) (*originCheck, error) {
 	c := &originCheck{
-		historyCheck: h, origin: realm.Name, log: newIndexedLog(h.logs[realm.Name]),
+		historyCheck: h, origin: realm, log: newIndexedLog(h.logs[realm]),
 		frontiers: map[string]frontier{}, openGroups: map[string][]*Operation{},
 	}
-	runs := newRunCheck(h.Report, realm.Name)
-	err := readSection(h.directory, realm.Name, SectionLog, func(event *LogEvent) {
+	runs := newRunCheck(h.Report, realm)
+	err := readSection(h.directory, realm, SectionLog, func(event *LogEvent) {
 		c.addLogEvent(event)
 		runs.checkEvent(event)
+		visit(event)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c.checkWholeLog()
 	runs.checkAllEnded(c.scopePrefix())
+	return c, nil
+}
+
+func (h *historyCheck) checkOrigin(realm Realm) error {
+	c, err := h.loadOrigin(realm.Name, func(*LogEvent) {})
+	if err != nil {
+		return err
+	}
 	if err := readSection(h.directory, realm.Name, SectionOperations, c.checkOperation); err != nil {
 		return err
 	}
@@ -140,7 +157,7 @@ var (
 	// faultCodes are the errors that a fault may cause for a valid request.
 	faultCodes = []api.Code{api.CodeUnavailable, api.CodeOverloaded, api.CodeOwnerUnreachable, api.CodeDiskFull, api.CodeOutcomeUnknown}
 	// conflictCodes are the refusals that depend on stored events.
-	conflictCodes = []api.Code{api.CodeWrongExpectedVersion, api.CodeEventIDConflict, api.CodeStreamSealed}
+	conflictCodes = []api.Code{api.CodeWrongExpectedVersion, api.CodeEventIDConflict, api.CodeStreamSealed, api.CodeEventIDExpired}
 )
 
 // checkOutcome counts operation and checks its error code.
@@ -151,11 +168,21 @@ func (h *historyCheck) checkOutcome(operation *Operation, isRemote bool) {
 	}
 	isPermitted := h.isPermitted(operation)
 	if !isPermitted {
-		h.checkDenial(operation)
+		h.checkDenial(PromiseAuthorization, operation)
+	} else if h.exported.isSelectionHidden(operation) {
+		h.checkHiddenSelection(operation)
+		isPermitted = false
 	}
 	if operation.Error != nil {
 		outcome = operation.Error.Code
-		if isPermitted && !slices.Contains(faultCodes, outcome) && !operation.isConflict() {
+		isExpected := slices.Contains(faultCodes, outcome) || operation.isConflict()
+		switch outcome {
+		case api.CodeEventIDExpired:
+			isExpected = h.manifest.HasRetention
+		case api.CodeEventsDeleted:
+			isExpected = h.mayLackDeletedEvents(operation)
+		}
+		if isPermitted && !isExpected {
 			h.rejectOperation(PromiseErrorCodes, operation, "a valid request got the error %s", outcome)
 		}
 	} else if operation.Append != nil && operation.Append.isDuplicate() {

@@ -270,6 +270,10 @@ var badHistories = map[Promise]map[string]func(h *testHistory){
 		"one partition": func(h *testHistory) { h.storeOverlappingRuns("p", "other") },
 		"one want":      func(h *testHistory) { h.storeOverlappingRuns("other", "w") },
 	},
+	PromiseOneJobProcess: {
+		"overlap":                       func(h *testHistory) { h.processSamples += "site/p first 2.01\n" },
+		"one sample within another job": func(h *testHistory) { h.processSamples += "site/p third 1.50\n" },
+	},
 	PromiseOneRunOutcome: {
 		"no terminal event":       func(h *testHistory) { h.storeRun("1", "p", "w", typeRunScheduled, typeRunStarted) },
 		"two terminal events":     func(h *testHistory) { h.storeRun("1", "p", "w", typeRunScheduled, typeRunFailed, typeRunCanceled) },

@@ -30,6 +30,14 @@ const (
 	SectionOrder Section = "order"
 	// SectionLog has the realm's LogEvents, read after the SectionOrder of all realms.
 	SectionLog Section = "log"
+	// SectionChains has the ChainAppends to the realm's log.
+	SectionChains Section = "chains"
+	// SectionReaders has the ReaderSteps of the readers that are connected to the realm.
+	SectionReaders Section = "readers"
+	// SectionDeliveries has the Deliveries of the realm's consumer groups.
+	SectionDeliveries Section = "deliveries"
+	// SectionFinalDeliveries continues SectionDeliveries after the load.
+	SectionFinalDeliveries Section = "final_deliveries"
 )
 
 func buildSectionPath(directory, realm string, section Section) string {
@@ -67,7 +75,7 @@ func (w *Writer) Write(realm string, section Section, record any) {
 	defer output.mutex.Unlock()
 	if output.compressor == nil {
 		output.file, output.err = os.Create(buildSectionPath(w.Directory, realm, section))
-		output.compressor, _ = gzip.NewWriterLevel(output.file, gzip.BestSpeed) // The level is valid.
+		output.compressor, _ = gzip.NewWriterLevel(output.file, compressionLevel) // The level is valid.
 	}
 	if output.err = cmp.Or(output.err, err); output.err == nil {
 		_, output.err = output.compressor.Write(append(line, '\n'))

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"encoding/json"
+	"os"
 	"path"
 	"testing"
 	"time"
@@ -24,6 +25,9 @@ type testHistory struct {
 	manifest   Manifest
 	events     []api.Event
 	operations []*Operation
+	deliveries []Delivery
+	// processSamples is the content of ProcessSamplesFileName.
+	processSamples string
 	// alterOrder edits the final merged order of hq, and alterFinalReplay what the node of hq returns.
 	alterOrder, alterFinalReplay func([]api.Event) []api.Event
 }
@@ -36,6 +40,7 @@ func newTestHistory() *testHistory {
 		GrantedPrefixes: []string{streamA},
 		Realms:          []Realm{{Name: site, Nodes: []string{site}}, {Name: hq, Nodes: []string{hq}, Mirrors: []string{site}}},
 	}}
+	h.processSamples = "site/p first 1.00\nsite/q other 1.50\nsite/p first 2.00\nsite/p second 2.00\nsite/p second 3.00\n"
 	h.storeEvent("site/$realm", api.NewEvent{ID: "created"}).EndsAppend = true
 	h.addAppend(newPart(streamA, api.NoStream, "a0"), newPart(streamB, api.AnyVersion, "b0"))
 	h.addAppend(newPart(streamA, 0, "a1"))
@@ -173,7 +178,11 @@ func (h *testHistory) checkHistory(t *testing.T) *Report {
 	writeMergedOrder(writer, site, h.events, h.events)
 	order := h.alterOrder(append(assignCursors(h.events), headquarters.events...))
 	writeMergedOrder(writer, hq, order, h.alterFinalReplay(assignCursors(order)))
+	for _, delivery := range h.deliveries {
+		writer.Write(hq, SectionDeliveries, delivery)
+	}
 	require.NoError(t, writer.Close(h.manifest))
+	require.NoError(t, os.WriteFile(path.Join(writer.Directory, ProcessSamplesFileName), []byte(h.processSamples), 0o600))
 	report, err := Check(writer.Directory, DefaultLimits)
 	require.NoError(t, err)
 	return report

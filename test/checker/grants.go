@@ -25,7 +25,8 @@ func (h *historyCheck) isPermitted(operation *Operation) bool {
 	case operation.Read != nil:
 		return h.isGranted(operation, operation.Read.Stream)
 	case operation.Replay != nil:
-		return h.isPartlyGranted(operation, cmp.Or(operation.Replay.StreamPrefix, operation.Replay.Origin))
+		literalPrefix, _, _ := strings.Cut(operation.Replay.StreamPrefix, AnyRealmPrefix)
+		return h.isPartlyGranted(operation, cmp.Or(literalPrefix, operation.Replay.Origin))
 	case operation.Listing != nil:
 		return h.isPartlyGranted(operation, operation.Listing.Prefix)
 	}
@@ -33,8 +34,8 @@ func (h *historyCheck) isPermitted(operation *Operation) bool {
 }
 
 // checkDenial checks the answer to a request that its user may not make.
-func (h *historyCheck) checkDenial(operation *Operation) {
+func (h *historyCheck) checkDenial(promise Promise, operation *Operation) {
 	if operation.Error == nil || operation.Error.Code != api.CodePermissionDenied && !slices.Contains(faultCodes, operation.Error.Code) {
-		h.rejectOperation(PromiseAuthorization, operation, "expected %s", api.CodePermissionDenied)
+		h.rejectOperation(promise, operation, "expected %s", api.CodePermissionDenied)
 	}
 }

@@ -29,6 +29,17 @@ type Manifest struct {
 	Faults []Fault `json:"faults"`
 	// GrantedPrefixes select the streams that the user of a restricted Operation may read and append to.
 	GrantedPrefixes []string `json:"granted_prefixes,omitzero"`
+	// Exports has, by origin, the only prefixes that other realms receive. They do not change, and the run has no builds.
+	Exports map[string][]string `json:"exports,omitzero"`
+	// HasRetention is true if nodes delete old events.
+	HasRetention bool `json:"has_retention,omitzero"`
+	// Readers is set if the load consists of chains instead of groups. Only such a run has Restores and CopiedOutputs.
+	Readers       []Reader       `json:"readers,omitzero"`
+	Restores      []Restore      `json:"restores,omitzero"`
+	CopiedOutputs []CopiedOutput `json:"copied_outputs,omitzero"`
+	// ConsumerGroups must have acknowledged the events of each origin up to its entry in GroupEnds.
+	ConsumerGroups []ConsumerGroup         `json:"consumer_groups,omitzero"`
+	GroupEnds      map[string]api.Position `json:"group_ends,omitzero"`
 	// HTTPAddresses has the HOST:PORT of every node.
 	HTTPAddresses []string `json:"http_addresses,omitzero"`
 	// LacksFinalState is true until the sections that are read after the load are complete.
@@ -134,6 +145,7 @@ type Replay struct {
 	Origin       string     `json:"origin,omitzero"`
 	After        api.Cursor `json:"after"`
 	StreamPrefix string     `json:"stream_prefix,omitzero"`
+	Origins      []string   `json:"origins,omitzero"`
 	Types        []string   `json:"types,omitzero"`
 	Since        time.Time  `json:"since,omitzero"`
 	Until        time.Time  `json:"until,omitzero"`

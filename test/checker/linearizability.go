@@ -109,6 +109,11 @@ func (m *groupModel) explainsAnswer(state groupState, observer *Operation) bool 
 		return isDuplicate && (observer.IsKurrentDB || observer.Append.isDuplicate())
 	case observer.Error.Code == api.CodeEventIDConflict:
 		return hasOverlap && !isDuplicate
+	case observer.Error.Code == api.CodeEventIDExpired:
+		// The IDs of the traffic are not UUIDv7, so only a stored one can expire.
+		return hasOverlap || slices.ContainsFunc(observer.Append.Streams, func(part StreamAppend) bool {
+			return m.causesRefusal(state, part, &api.Error{Code: api.CodeStreamSealed, Stream: part.Stream})
+		})
 	}
 	return !hasOverlap && slices.ContainsFunc(observer.Append.Streams, func(part StreamAppend) bool {
 		refusal := observer.Error

@@ -14,8 +14,9 @@ type mergedCheck struct {
 	// order is the final merged order, up to its first violation. It ends at the cursor end.
 	order []Span
 	end   api.Cursor
-	// originEnds has the last position of each origin in order.
+	// originEnds has the last position of each origin in order, and eventCount their sum.
 	originEnds map[string]api.Position
+	eventCount api.Cursor
 	// deliveryCursor is where order has every position that an answer has shown in any realm.
 	deliveryCursor api.Cursor
 	frontier       frontier
@@ -28,6 +29,7 @@ func (h *historyCheck) checkMergedOrder(realm Realm) error {
 	if err := readSection(h.directory, realm.Name, SectionOrder, c.addSpan); err != nil {
 		return err
 	}
+	c.end = c.findMaxCursor()
 	for _, section := range []Section{SectionMerged, SectionFinalReplays} {
 		if err := readSection(h.directory, realm.Name, section, c.checkOperation); err != nil {
 			return err
@@ -45,7 +47,9 @@ func (c *mergedCheck) checkOperation(operation *Operation) {
 
 func (c *mergedCheck) addSpan(span *Span) {
 	log := c.logs[span.Origin]
-	if span.Cursor != c.end+1 || span.Position != c.originEnds[span.Origin]+1 || log != nil && span.lastPosition() > log.end() {
+	// The order has no spans for hidden events, which have cursors too.
+	minCursor := max(c.end+1, c.eventCount+api.Cursor(span.Position-c.originEnds[span.Origin]))
+	if span.Cursor < minCursor || span.Cursor > c.findMaxCursor()+1 || span.Position != c.findOriginEnd(span.Origin)+1 || log != nil && span.lastPosition() > log.end() {
 		c.addViolation(PromiseMergedOrder, "in %s, span %+v does not continue the origin's log from position %d at cursor %d",
 			c.realm.Name, *span, c.originEnds[span.Origin], c.end)
 		return
@@ -56,14 +60,30 @@ func (c *mergedCheck) addSpan(span *Span) {
 	if log != nil && span.Position <= log.observedEnd {
 		c.deliveryCursor = span.Cursor + api.Cursor(min(log.observedEnd, span.lastPosition())-span.Position)
 	}
+	c.eventCount += api.Cursor(span.lastPosition() - c.originEnds[span.Origin])
 	c.order, c.end, c.originEnds[span.Origin] = append(c.order, *span), span.lastCursor(), span.lastPosition()
+}
+
+// findOriginEnd returns the last position of origin in order, or that of the hidden events that follow it.
+func (c *mergedCheck) findOriginEnd(origin string) api.Position {
+	return c.skipHidden(c.realm.Name, origin, c.originEnds[origin])
+}
+
+// findMaxCursor returns the sum of findOriginEnd over all origins.
+func (c *mergedCheck) findMaxCursor() api.Cursor {
+	count := c.eventCount
+	for origin := range c.manifest.Exports {
+		count += api.Cursor(c.findOriginEnd(origin) - c.originEnds[origin])
+	}
+	return count
 }
 
 // listSpans returns the events in the cursor range (after, last] that the replay of operation selects.
 func (c *mergedCheck) listSpans(operation *Operation, after, last api.Cursor) (spans []Span) {
 	index := sort.Search(len(c.order), func(index int) bool { return c.order[index].lastCursor() > after })
-	for cursor := after + 1; cursor <= last; index++ {
+	for cursor := after + 1; cursor <= last && index < len(c.order); index++ {
 		span := &c.order[index]
+		cursor = max(cursor, span.Cursor)
 		for log := c.logs[span.Origin]; cursor <= min(last, span.lastCursor()); cursor++ {
 			if position := span.Position + api.Position(cursor-span.Cursor); log == nil {
 				spans = appendToSpans(spans, span.Origin, position, cursor, 0)
@@ -75,10 +95,10 @@ func (c *mergedCheck) listSpans(operation *Operation, after, last api.Cursor) (s
 	return spans
 }
 
-// endsAppend is true also for an origin whose log is not in the history.
+// endsAppend is true also for a hidden event, and for an origin whose log is not in the history.
 func (c *mergedCheck) endsAppend(cursor api.Cursor) bool {
-	span := c.listSpans(&Operation{Replay: &Replay{}}, cursor-1, cursor)[0]
-	return c.logs[span.Origin] == nil || c.logs[span.Origin].endsAppend[span.Position-1]
+	spans := c.listSpans(&Operation{Replay: &Replay{}}, cursor-1, cursor)
+	return len(spans) == 0 || c.logs[spans[0].Origin] == nil || c.endsVisibleAppend(c.realm.Name, spans[0].Origin, spans[0].Position)
 }
 
 // matchesSpan ignores the checksum of an origin whose log is not in the history.
@@ -117,8 +137,8 @@ func (c *mergedCheck) checkReplay(operation *Operation) {
 // checkDelivery checks that every node finally replays all observed events of its realm and of its mirrors.
 func (c *mergedCheck) checkDelivery() {
 	for _, origin := range append([]string{c.realm.Name}, c.realm.Mirrors...) {
-		// Position 1, which founds a realm, exists even if no operation has shown it.
-		if log := c.logs[origin]; log != nil && c.originEnds[origin] < max(log.observedEnd, 1) {
+		// Position 1, which bootstraps a realm, exists even if no operation has shown it.
+		if log := c.logs[origin]; log != nil && c.findOriginEnd(origin) < max(log.observedEnd, 1) {
 			c.addViolation(PromiseDelivery, "%s replays %s up to position %d; answers have shown %d", c.realm.Name, origin, c.originEnds[origin], log.observedEnd)
 		}
 	}

@@ -49,7 +49,10 @@ func (c *originCheck) checkRead(operation *Operation) {
 	}
 	visible, hidden := positions[:read.LastVersion+1], positions[read.LastVersion+1:]
 	var expected []Span
-	for _, position := range selectPage(visible, read) {
+	mayBeUnreachable := func(position api.Position) bool {
+		return c.mayLackDeletedEvents(operation) && c.precedesCheckpoint(position, operation)
+	}
+	for _, position := range trimDeleted(selectPage(visible, read), read, mayBeUnreachable) {
 		expected = c.log.appendExpected(expected, operation, position, 0)
 	}
 	if isSealed := c.log.isSealedAt(read.Stream, read.LastVersion); !slices.Equal(read.Spans, expected) || read.Sealed != isSealed && !operation.IsKurrentDB {
@@ -75,6 +78,15 @@ func selectPage(positions []api.Position, read *Read) (page []api.Position) {
 	return page
 }
 
+// trimDeleted shortens page to the length of a backward read that has events and ends before one that retention may have deleted.
+func trimDeleted(page []api.Position, read *Read, mayBeDeleted func(api.Position) bool) []api.Position {
+	eventCount := len(read.Spans) // Descending positions share no span.
+	if read.Backward && 0 < eventCount && eventCount < len(page) && mayBeDeleted(page[eventCount]) {
+		return page[:eventCount]
+	}
+	return page
+}
+
 func (c *originCheck) checkReplay(operation *Operation) {
 	replay := operation.Replay
 	contentPromise, recencyPromise := c.selectPromises(operation)
@@ -89,7 +101,7 @@ func (c *originCheck) checkReplay(operation *Operation) {
 	if observed := c.findObservedPosition(operation.Realm, operation); c.listMatches(operation, last, replay.findRequiredEnd(api.Cursor(observed))) != nil {
 		c.rejectOperation(recencyPromise, operation, "the replay ends although position %d was visible before the call", observed)
 	}
-	if operation.showsHead() && !c.log.endsAppend[last-1] {
+	if operation.showsHead() && !c.endsVisibleAppend(operation.Realm, c.origin, api.Position(last)) {
 		c.rejectOperation(PromiseAtomicity, operation, "the replay ends within an append")
 	}
 	if last > after {

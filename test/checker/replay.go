@@ -48,14 +48,23 @@ func (r *Replay) findExpectedRange() (after, last api.Cursor) {
 func (o *Operation) showsHead() bool {
 	r := o.Replay
 	after, last := r.findRange()
-	isFiltered := o.IsRestricted || r.StreamPrefix != "" || r.Types != nil || !r.Since.IsZero() || !r.Until.IsZero()
+	isFiltered := o.IsRestricted || r.StreamPrefix != "" || r.Origins != nil || r.Types != nil || !r.Since.IsZero() || !r.Until.IsZero()
 	return last > after && !isFiltered && (r.Backward && r.After == 0 || !r.Backward && r.End)
 }
 
 // selectsEvent reports whether the filters and the user of a replay select event.
 func (h *historyCheck) selectsEvent(operation *Operation, event *eventAttributes) bool {
 	r, commitTime := operation.Replay, time.UnixMicro(event.commitMicroseconds)
-	return strings.HasPrefix(event.stream.Value(), r.StreamPrefix) && h.isGranted(operation, event.stream.Value()) &&
+	return r.selectsStream(event.stream.Value()) && h.isGranted(operation, event.stream.Value()) && h.exported.hasStream(operation.Realm, event.stream.Value()) &&
 		(r.Types == nil || slices.Contains(r.Types, event.eventType.Value())) &&
 		!commitTime.Before(r.Since) && (r.Until.IsZero() || commitTime.Before(r.Until))
+}
+
+// AnyRealmPrefix starts a Replay.StreamPrefix that applies to every realm.
+const AnyRealmPrefix = "*/"
+
+func (r *Replay) selectsStream(stream string) bool {
+	origin, name := api.SplitStream(stream)
+	namePrefix, isPattern := strings.CutPrefix(r.StreamPrefix, AnyRealmPrefix)
+	return (r.Origins == nil || slices.Contains(r.Origins, origin)) && (strings.HasPrefix(stream, r.StreamPrefix) || isPattern && strings.HasPrefix(name, namePrefix))
 }

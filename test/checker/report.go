@@ -35,10 +35,18 @@ const (
 	PromisePromptRefusal   Promise = "prompt_refusal"
 	PromiseListing         Promise = "listing"
 	PromiseAuthorization   Promise = "authorization"
+	PromiseExports         Promise = "exports"
 	PromiseErrorCodes      Promise = "error_codes"
 	PromiseOneLiveRun      Promise = "one_live_run"
+	PromiseOneJobProcess   Promise = "one_job_process"
 	PromiseOneRunOutcome   Promise = "one_run_outcome"
 	PromiseBuildState      Promise = "build_state"
+	PromiseOneHistory      Promise = "one_history"
+	PromiseResumption      Promise = "resumption"
+	PromiseCurrentInputs   Promise = "current_inputs"
+	PromiseGroupDelivery   Promise = "group_delivery"
+	PromiseGroupOrder      Promise = "group_order"
+	PromiseGroupOwner      Promise = "group_owner"
 )
 
 const maxViolationsPerPromise = 5

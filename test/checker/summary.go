@@ -48,7 +48,7 @@ func computeKurrentFingerprint(event api.Event) uint64 {
 		event.ID = uuid.NewSHA1(uuid.Nil, []byte(event.ID)).String()
 	}
 	event.ID = api.CanonicalEventID(event.ID)
-	if strings.HasSuffix(event.Stream, "/$realm") {
+	if _, name := api.SplitStream(event.Stream); strings.HasPrefix(name, "$") || strings.HasPrefix(name, "build/") {
 		event.Type = "$" + event.Type
 	}
 	return computeFingerprint(&event)

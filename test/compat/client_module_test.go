@@ -34,7 +34,7 @@ func TestClientModuleResultsMatchDocs(t *testing.T) {
 	// The exit status is not 0, because some tests are expected to fail.
 	output, _ := exec.CommandContext(t.Context(), "go", append([]string{"test", "-v", "-count=1", "-vet=off", "-timeout=5m"}, paths...)...).CombinedOutput()
 	t.Logf("%s", output)
-	document, err := os.ReadFile("../../docs/kurrentdb.md")
+	document, err := os.ReadFile("README.md")
 	require.NoError(t, err)
 	var rows []string
 	for _, match := range regexp.MustCompile(`(?m)^    --- (\w+): Test(\w+)Suite/Test(\w+) `).FindAllStringSubmatch(string(output), -1) {

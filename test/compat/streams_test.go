@@ -82,16 +82,14 @@ func TestReadsHonorStartDirectionAndCount(t *testing.T) {
 func TestUnsupportedFeaturesAreRefused(t *testing.T) {
 	_, c := startSingleNode(t)
 	c.appendEvents("s", newEvents("A")...)
-	var retention kurrentdb.StreamMetadata
-	retention.SetMaxCount(1)
 	requireCode(t, kurrentdb.ErrorCodeUnsupportedFeature,
 		extractError(c.DeleteStream(c.ctx, "s", kurrentdb.DeleteStreamOptions{})),
 		extractError(c.TombstoneStream(c.ctx, "s", kurrentdb.TombstoneStreamOptions{})),
-		extractError(c.SetStreamMetadata(c.ctx, "s", kurrentdb.AppendToStreamOptions{}, retention)),
 		c.CreatePersistentSubscription(c.ctx, "s", "group", kurrentdb.PersistentStreamSubscriptionOptions{}),
 		c.tryAppend("s", kurrentdb.Any{}, newEvents("$>")...),
-		extractError(c.readStream("$ce-order")),
-		extractError(c.SubscribeToStream(c.ctx, "$et-A", kurrentdb.SubscribeToStreamOptions{})),
+		extractError(c.readStream("$streams")),
+		c.tryAppend("$ce-order", kurrentdb.Any{}, newEvents("A")...),
+		extractError(c.SubscribeToStream(c.ctx, "$bc-1", kurrentdb.SubscribeToStreamOptions{})),
 	)
 	projections := kurrentdb.NewProjectionClientFromExistingClient(c.Client)
 	require.ErrorContains(t, projections.Create(c.ctx, "p", "fromAll()", kurrentdb.CreateProjectionOptions{}), "Unimplemented")

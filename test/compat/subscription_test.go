@@ -57,5 +57,8 @@ func TestFiltersSelectEventsAndReportCheckpoints(t *testing.T) {
 	for _, subscription := range subscriptions {
 		require.Equal(t, &end, subscription.Recv().CheckPointReached)
 	}
-	require.ErrorContains(t, extractError(subscribeWithFilter(&kurrentdb.SubscriptionFilter{Regex: "(?!x)"})), "RE2")
+	// The log then has 65 events, which completes the second interval of 32.
+	end = c.appendEvents("unrelated", newEvents(strings.Repeat("$Unrelated ", 20))...)
+	require.Equal(t, &end, subscriptions[0].Recv().CheckPointReached)
+	require.ErrorContains(t, extractError(subscribeWithFilter(&kurrentdb.SubscriptionFilter{Regex: "(?!x"})), "not a regular expression")
 }

@@ -89,6 +89,7 @@ func TestOperationsManualWithReleaseArchive(t *testing.T) {
 	runScript(t, checkoutDirectory, `make dist RELEASE=v9.8.7 DIST_DIR="$1" DIST_ARCHITECTURES="$2"`, directory, runtime.GOARCH)
 	version := runScript(t, directory, "sha256sum --check SHA256SUMS; tar -xzf realmlog-v9.8.7-*.tar.gz --strip-components 1; ./realmlog version")
 	require.Contains(t, version, "realmlog v9.8.7 ")
+	checkManualLinks(t, directory)
 	deployAndRunMainJob(t, directory)
 }
 

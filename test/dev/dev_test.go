@@ -137,7 +137,7 @@ func TestNoChildOutlivesAKilledDev(t *testing.T) {
 	}
 }
 
-func TestFleetResumesButAWipedRealmIsNotFoundedAgain(t *testing.T) {
+func TestFleetResumesButAWipedRealmIsNotBootstrappedAgain(t *testing.T) {
 	t.Parallel()
 	directory := createDirectory(t)
 	dev := startDev(t, directory, "--sites=1", "--nodes=1", "--hq-nodes=1", "--workers=0")
@@ -197,7 +197,10 @@ func TestControlAPIInjectsFaults(t *testing.T) {
 	start := time.Now()
 	appendEvent(t, hq, "hq/delayed")
 	require.GreaterOrEqual(t, time.Since(start), 200*time.Millisecond)
-	require.WithinDuration(t, start.Add(time.Hour), waitForEvent(t, hq, "hq/delayed").Time, harness.Timeout)
+	waitForStatus(t, hq, func(status api.Status) bool {
+		systemTime := status.Clock.Time.Add(time.Duration(status.Clock.SystemOffset))
+		return systemTime.Sub(start.Add(time.Hour)).Abs() < harness.Timeout
+	})
 }
 
 func TestSitesMirrorEachOtherThroughHQAndDirectly(t *testing.T) {

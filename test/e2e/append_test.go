@@ -84,7 +84,7 @@ func TestRetryOfALostAcknowledgementIsADuplicateAfterAFailoverAndASnapshot(t *te
 	stored := requireAnswer(t, realm.store.ReadStream, api.ReadStreamRequest{Stream: "hq/orders", Wait: true})
 	require.NoError(t, link.SetState(linkproxy.StateCut))
 	require.Equal(t, api.CodeOutcomeUnknown, api.CodeOf((<-outcome).err))
-	original := api.AppendResult{Stream: "hq/orders", LastVersion: 1, Position: stored.Events[1].Position}
+	original := api.AppendResult{Stream: "hq/orders", LastVersion: 1, Position: stored.Events[1].Position, History: stored.Events[1].History}
 
 	realm.Kill(leader.Name)
 	realm.requireDuplicateOnEveryNode(request, original)

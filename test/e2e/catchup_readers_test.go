@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/test/harness"
 )
 

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/test/harness"
 )
 

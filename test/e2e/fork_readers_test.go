@@ -39,7 +39,7 @@ func (f restoreFleet) forkSite() {
 	f.appendRange(100, forkedEventCount-sharedEventCount)
 	f.WaitForMirror("hq", "site-01")
 	f.replaceAllDisks("site-01")
-	f.requireSuccess("site-01", "restore", path, "--yes")
+	f.requireSuccess("site-01", "restore", path, "--yes", "--ignore-copies", "*")
 	f.appendRange(200, forkedEventCount-sharedEventCount)
 	f.WaitForStatus("hq-1", reportsFork)
 }
@@ -154,35 +154,66 @@ func (f restoreFleet) readFirstSubscriptionLine(path, lastEventID string) string
 	return line
 }
 
-func TestHTTPCursorsAndCommandsNameTheGeneration(t *testing.T) {
+func TestHTTPAndCommandsContinueAfterAResolvedForkOnlyWithTheNewHistory(t *testing.T) {
 	const replayPath, streamPath = "/v1/events?realm=site-01", "/v1/streams/" + forkedStream
 	local := startRestoreFleet(t, 1)
 	local.forkSite()
-	readCursor := func(parameters string) any {
-		var page struct{ Cursor any }
-		require.NoError(t, json.Unmarshal(local.callHTTP(http.StatusOK, http.MethodGet, "hq-1", replayPath+parameters, "", nil), &page))
-		return page.Cursor
+	type page struct {
+		Events  []struct{ Position int }
+		Cursor  json.Number
+		History string
 	}
-	require.EqualValues(t, 7, readCursor("&after=6&limit=1"))
-	require.Regexp(t, "^id: 7-", local.readFirstSubscriptionLine(streamPath, "6"))
+	readPage := func(parameters string, expectedPosition int) (read page) {
+		require.NoError(t, json.Unmarshal(local.callHTTP(http.StatusOK, http.MethodGet, "hq-1", replayPath+"&limit=1"+parameters, "", nil), &read))
+		require.Equal(t, expectedPosition, read.Events[0].Position)
+		return read
+	}
+	oldHistory := readPage("&after=6", 7).History
+	require.Equal(t, "id: 7-"+oldHistory+"\n", local.readFirstSubscriptionLine(streamPath, "6"))
+	require.Regexp(t, "^id: 7-", local.readFirstSubscriptionLine(streamPath, "6-5f3a9c1e"), "an id of format version 1")
 
 	local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
 	local.requireMirrored("hq", "site-01")
-	local.callHTTP(http.StatusConflict, http.MethodGet, "hq-1", replayPath+"&after=6", "", nil)
-	local.callHTTP(http.StatusConflict, http.MethodGet, "hq-1", replayPath+"&after=2:6", "", nil)
-	local.callHTTP(http.StatusConflict, http.MethodGet, "hq-1", streamPath+"?from=6&generation=0", "", nil)
-	require.Equal(t, "1:2", readCursor("&after=1&limit=1"))
-	require.Equal(t, "1:7", readCursor("&after=1:6&limit=1"))
-	require.Equal(t, "1:7", readCursor("&after=6&generation=1&limit=1"))
+	current := readPage("&after=6&history=current", 7)
+	readPage("&after=6&history="+current.History, 7)
+	readPage("&after="+current.Cursor.String(), 8)
+	readPage("&after=1&history="+oldHistory, 2)
+	for _, path := range []string{replayPath + "&after=6", streamPath + "?from=6"} {
+		for _, parameter := range []string{"", "&generation=0", "&history=" + oldHistory} {
+			require.Contains(t, string(local.callHTTP(http.StatusConflict, http.MethodGet, "hq-1", path+parameter, "", nil)), `"archive":"site-01-fork-1"`)
+		}
+		local.callHTTP(http.StatusBadRequest, http.MethodGet, "hq-1", path+"&history=1", "", nil)
+	}
 	for _, path := range []string{replayPath, streamPath} {
-		require.Contains(t, local.readFirstSubscriptionLine(path, "6"), api.CodeFailedPrecondition)
-		require.Regexp(t, "^id: 2-", local.readFirstSubscriptionLine(path, "1"))
-		require.Regexp(t, "^id: 7-", local.readFirstSubscriptionLine(path, "1:6"))
-		for _, malformed := range []string{"1:", ":6", "x:6", "1:2:3"} {
+		for _, lost := range []string{"6", "6-" + oldHistory} {
+			require.Contains(t, local.readFirstSubscriptionLine(path, lost), api.CodeFailedPrecondition)
+		}
+		require.Equal(t, "id: 2-"+oldHistory+"\n", local.readFirstSubscriptionLine(path, "1"))
+		require.Regexp(t, `^id: \d+-`+current.History, local.readFirstSubscriptionLine(path, "6-"+current.History))
+		for _, malformed := range []string{"1-", "-6", "x-6", "1-2-3", "1:6"} {
 			require.Contains(t, local.readFirstSubscriptionLine(path, malformed), api.CodeInvalidArgument)
 		}
 	}
-	local.requireFailure("generation 1", "hq", "replay", "--realm", "site-01", "--after", "6", "--generation", "0")
-	local.requireFailure("generation 1", "hq", "read", forkedStream, "--from", "6", "--generation", "0")
-	local.requireSuccess("hq", "read", forkedStream, "--from", "6", "--generation", "1")
+	local.requireFailure("site-01-fork-1", "hq", "replay", "--realm", "site-01", "--after", "6", "--history", oldHistory)
+	local.requireFailure("site-01-fork-1", "hq", "read", forkedStream, "--from", "6", "--history", oldHistory)
+	local.requireSuccess("hq", "read", forkedStream, "--from", "6", "--history", current.History)
+}
+
+func TestRelayedMirrorKeepsTheSharedPrefixOfAFork(t *testing.T) {
+	t.Parallel()
+	local := restoreFleet{t: t, Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 2, Nodes: 1, HQNodes: 1}, Mirrors: map[string][]string{"site-02": {"site-01"}}})}
+	local.appendEvents("site-01", 100)
+	path := local.createBackup("site-01")
+	local.appendEvents("site-01", 10)
+	local.WaitForMirror("site-02", "site-01")
+	local.restoreBackup("site-01", path)
+	local.waitUntilForkIsResolvable()
+
+	// The relay starts a transfer while it has only the shared prefix, and so the old lineage.
+	local.Cut("site-01")
+	local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
+	local.Heal("site-01")
+	local.WaitForStatus("site-02-1", reportsFork)
+	resolution := requireAnswer(t, local.NewClient("site-02").ResolveFork, api.ResolveForkRequest{Realm: "site-01"})
+	require.EqualValues(t, 101, resolution.SharedPosition)
 }

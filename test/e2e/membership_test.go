@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,10 +43,10 @@ func TestMembersAreReplacedDuringKillsAndPartitions(t *testing.T) {
 		realm.Restart(added.Name)
 		realm.changeMembersDuringFault(faults[index],
 			func(ctx context.Context) error { return realm.store.AddMember(ctx, added.Member()) },
-			func(members []api.Member) bool { return slices.Contains(members, added.Member()) })
+			func(members []api.Member) bool { return harness.ContainsMember(members, added.Member()) })
 		realm.changeMembersDuringFault(faults[1-index],
 			func(ctx context.Context) error { return realm.store.RemoveMember(ctx, removed) },
-			func(members []api.Member) bool { return !slices.Contains(members, realm.Node(removed).Member()) })
+			func(members []api.Member) bool { return !harness.ContainsMember(members, realm.Node(removed).Member()) })
 	}
 	requirePromises()
 

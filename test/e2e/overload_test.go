@@ -11,9 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/client"
+	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -26,15 +29,23 @@ type overloadRecorder struct {
 }
 
 // runWriter appends through writer, and reads each acknowledged event through reader.
-func (r *overloadRecorder) runWriter(ctx context.Context, writerIndex int, writer, reader api.Store) error {
+func (r *overloadRecorder) runWriter(ctx context.Context, writerIndex int, writer pb.StoreClient, reader api.Store) error {
 	for index := 0; !r.isStopped.Load() && ctx.Err() == nil; index++ {
-		request := newNumberedAppend(fmt.Sprintf("hq/%d/%d", writerIndex, index), 0)
-		request.Events[0].Data, request.Events[0].Binary = make([]byte, 16<<10), true
-		switch _, err := writer.Append(ctx, request); api.CodeOf(err) {
+		request := &pb.StreamAppend{
+			Stream: fmt.Sprintf("hq/%d/%d", writerIndex, index), Expectation: pb.Expectation_EXPECTATION_ANY,
+			Events: []*pb.NewEvent{{Id: "0", Type: "Numbered", Data: make([]byte, 16<<10), Binary: true}},
+		}
+		_, err := writer.Append(ctx, &pb.AppendRequest{Appends: []*pb.StreamAppend{request}})
+		if answer := protoconv.FromStatusError(err); answer != nil {
+			err = answer
+		} else if err != nil {
+			err = api.AsError(err, api.CodeOutcomeUnknown)
+		}
+		switch api.CodeOf(err) {
 		case api.CodeOutcomeUnknown:
 		case api.CodeOverloaded, api.CodeUnavailable:
 			r.wasAcknowledged.Store(request.Stream, false)
-			if api.CodeOf(err) == api.CodeOverloaded && !client.IsQueueFull(err) {
+			if api.CodeOf(err) == api.CodeOverloaded {
 				r.overloadedCount.Add(1)
 			}
 			time.Sleep(50 * time.Millisecond)
@@ -55,8 +66,14 @@ func TestAppendsRefusedUnderLastingOverloadAreAbsentAfterAFailover(t *testing.T)
 	t.Parallel()
 	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3}})
 	var stores []api.Store
+	// The Go client would reduce its load after the first refusals. Unary calls do not.
+	var stubs []pb.StoreClient
 	for _, name := range local.ListNodeNames("hq") {
 		stores = append(stores, newSingleAttemptClient(t, local, name))
+		connection, err := grpc.NewClient(local.Node(name).GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
+		require.NoError(t, err)
+		defer connection.Close()
+		stubs = append(stubs, pb.NewStoreClient(connection))
 	}
 	var recorder overloadRecorder
 	writers, ctx := errgroup.WithContext(t.Context())
@@ -68,7 +85,7 @@ func TestAppendsRefusedUnderLastingOverloadAreAbsentAfterAFailover(t *testing.T)
 	setSyncDelays(100 * time.Millisecond)
 	// Each node gets 8 MiB, far below its fixed limits, so only the latency target causes refusals.
 	for index := range 3 * 512 {
-		writers.Go(func() error { return recorder.runWriter(ctx, index, stores[index%3], stores[(index+1)%3]) })
+		writers.Go(func() error { return recorder.runWriter(ctx, index, stubs[index%3], stores[(index+1)%3]) })
 	}
 	startedAt := time.Now()
 	harness.WaitUntil(t, func(context.Context) error {

@@ -14,8 +14,8 @@ import (
 )
 
 func TestOpenReadersFailAfterTheConnectedRealmIsReplaced(t *testing.T) {
-	for _, founding := range []string{"restore", "init"} {
-		t.Run(founding, func(t *testing.T) {
+	for _, bootstrapMethod := range []string{"restore", "init"} {
+		t.Run(bootstrapMethod, func(t *testing.T) {
 			local := startRestoreFleet(t, 1)
 			path := filepath.Join(t.TempDir(), "site.backup")
 			local.appendRange(0, sharedEventCount)
@@ -38,8 +38,8 @@ func TestOpenReadersFailAfterTheConnectedRealmIsReplaced(t *testing.T) {
 				"merged at head": stallAfterFirstPage(t, api.ReplayPages(ctx, unaryStore, api.ReadEventsRequest{Wait: true, After: head, Filter: filter})),
 			}
 
-			if local.replaceAllDisks("site-01"); founding == "restore" {
-				local.requireSuccess("site-01", "restore", path, "--yes")
+			if local.replaceAllDisks("site-01"); bootstrapMethod == "restore" {
+				local.requireSuccess("site-01", "restore", path, "--yes", "--ignore-copies", "*")
 			} else {
 				local.requireSuccess("site-01", "init")
 			}
@@ -47,7 +47,7 @@ func TestOpenReadersFailAfterTheConnectedRealmIsReplaced(t *testing.T) {
 			for name, receive := range readers {
 				err := receive()
 				assert.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err), name)
-				assert.ErrorContains(t, err, "restored or founded again", name)
+				assert.ErrorContains(t, err, "another history", name)
 			}
 			for _, err = range consumer.ReadPages(ctx) {
 				break
@@ -70,12 +70,45 @@ func TestWorkerExitsAfterARestoreAndBuildsAfterItsRestart(t *testing.T) {
 	builds.awaitWant("before", api.WantSatisfied)
 
 	local.replaceAllDisks("site-01")
-	local.requireSuccess("site-01", "restore", path, "--yes")
+	local.requireSuccess("site-01", "restore", path, "--yes", "--ignore-copies", "*")
 	result := worker.WaitForExit()
 	require.NotZero(t, result.ExitCode)
-	require.Contains(t, result.Stderr, "restored or founded again")
+	require.Contains(t, result.Stderr, "another history")
 
 	harness.StartCommand(t, arguments...)
 	builds.wantItem("after")
 	builds.awaitWant("after", api.WantSatisfied)
+}
+
+func TestWorkerExitsAfterARestoreThatKeptItsStreams(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	builds := connectBuilds(t, local.Fleet, "site-01")
+	builds.applyScript("true")
+	worker := harness.StartCommand(t, "worker", "--name", "board", "--endpoint", local.Node("site-01-1").GRPCAddress)
+	builds.wantItem("before")
+	builds.awaitWant("before", api.WantSatisfied)
+
+	local.restoreBackup("site-01", local.createBackup("site-01"))
+	builds.wantItem("after")
+	result := worker.WaitForExit()
+	require.NotZero(t, result.ExitCode)
+	require.Contains(t, result.Stderr, "another history")
+}
+
+func TestConsumerThatLostAllSavesDoesNotRestartSilently(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.Cut("site-01")
+	path := local.createBackup("site-01")
+	local.appendBatch(100, 1)
+	buildArguments := func(name string, flags ...string) []string {
+		return append([]string{"replay", "--json", "--stream-prefix", forkedStream, "--since", "1h", "--consumer", name}, flags...)
+	}
+	require.Contains(t, local.requireSuccess("site-01", buildArguments("lost")...), `"id":"100"`)
+
+	local.restoreBackup("site-01", path)
+	restoredHistory := local.appendBatch(200, 1).History.String()
+	local.requireFailure("run it once with history "+restoredHistory, "site-01", buildArguments("lost")...)
+	require.Contains(t, local.requireSuccess("site-01", buildArguments("lost", "--history", restoredHistory)...), `"id":"200"`)
+	require.Empty(t, local.requireSuccess("site-01", buildArguments("lost")...))
+	require.Contains(t, local.requireSuccess("site-01", buildArguments("new", "--history", "current")...), `"id":"200"`)
 }

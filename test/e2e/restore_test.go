@@ -17,10 +17,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
-	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
+	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
-	"github.com/kolvana/realmlog/internal/vfs"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -77,8 +77,13 @@ func (f restoreFleet) replay(nodeName, origin string) (events []api.Event) {
 // requirePrefix checks that the replay of origin starts with expected on every node of realm.
 func (f restoreFleet) requirePrefix(realm, origin string, expected []api.Event) {
 	f.t.Helper()
+	f.requireConvertedPrefix(realm, origin, expected, slices.Clip)
+}
+
+func (f restoreFleet) requireConvertedPrefix(realm, origin string, expected []api.Event, convert func([]api.Event) []api.Event) {
+	f.t.Helper()
 	for _, name := range f.ListNodeNames(realm) {
-		actual := f.replay(name, origin)
+		actual := convert(f.replay(name, origin))
 		require.GreaterOrEqual(f.t, len(actual), len(expected), name)
 		for index := range expected {
 			require.Equal(f.t, expected[index], actual[index], name)
@@ -91,7 +96,7 @@ func (f restoreFleet) requireMirrored(realm, origin string) []api.Event {
 	f.t.Helper()
 	events := machinetest.UsePositionCursors(f.replay(origin+"-1", origin))
 	f.WaitForPosition(realm, origin, api.Position(len(events)))
-	f.requirePrefix(realm, origin, events)
+	f.requireConvertedPrefix(realm, origin, events, machinetest.UseOriginView)
 	require.False(f.t, reportsFork(f.FetchStatus(realm+"-1")))
 	return events
 }
@@ -135,7 +140,8 @@ func TestSiteThatLostAllDisksIsRestoredFromTheMirror(t *testing.T) {
 	local.requirePrefix("site-01", "site-01", mirrored)
 	retry, err := local.NewClient("site-01").Append(t.Context(), newNumberedAppend("site-01/orders", 1))
 	require.NoError(t, err)
-	first[0].Duplicate = true
+	require.NotEqual(t, first[0].History, retry[0].History)
+	first[0].History, first[0].Duplicate = retry[0].History, true
 	require.Equal(t, first, retry)
 	local.appendEvents("site-01", 500)
 	require.Equal(t, incarnation.ID, local.requireMirrored("hq", "site-01")[mirrorEnd].ID)
@@ -201,8 +207,8 @@ func TestRestoreFromTheMirrorResumesAfterABrokenConnection(t *testing.T) {
 
 func TestForkIsReportedAndResolvedWithoutLosingEitherHistory(t *testing.T) {
 	t.Parallel()
-	for _, founding := range []string{"restore", "init"} {
-		t.Run(founding, func(t *testing.T) {
+	for _, bootstrapMethod := range []string{"restore", "init"} {
+		t.Run(bootstrapMethod, func(t *testing.T) {
 			local, path := startRestoreFleet(t, 3), filepath.Join(t.TempDir(), "site.backup")
 			local.appendEvents("site-01", 1500)
 			local.requireSuccess("site-01", "backup", path)
@@ -212,8 +218,8 @@ func TestForkIsReportedAndResolvedWithoutLosingEitherHistory(t *testing.T) {
 			local.requireSuccess("hq", "replay", "--realm", "site-01", "--consumer", "after-fork")
 			local.requireSuccess("hq", "replay", "--consumer", "merged")
 			local.requireFailure("has not forked", "hq", "fork", "resolve", "site-01", "--yes")
-			if local.replaceAllDisks("site-01"); founding == "restore" {
-				local.requireSuccess("site-01", "restore", path, "--yes")
+			if local.replaceAllDisks("site-01"); bootstrapMethod == "restore" {
+				local.requireSuccess("site-01", "restore", path, "--yes", "--ignore-copies", "*")
 			} else {
 				local.requireSuccess("site-01", "init")
 			}
@@ -230,13 +236,16 @@ func TestForkIsReportedAndResolvedWithoutLosingEitherHistory(t *testing.T) {
 			local.Restart("hq-3")
 			newHistory := local.requireMirrored("hq", "site-01")
 			local.requirePrefix("hq", "site-01-fork-1", oldHistory)
-			local.requirePrefix("hq", "", merged)
-			requireEachEventOnce(t, local.replay("hq-3", ""), slices.Concat(oldHistory, newHistory))
+			firstAbandoned := slices.IndexFunc(merged, func(event api.Event) bool {
+				return isOfSite(event) && event.History != newHistory[event.Position-1].History
+			})
+			local.requirePrefix("hq", "", merged[:firstAbandoned])
+			requireSiteEvents(t, local.replay("hq-3", ""), newHistory)
 
 			local.requireFailure("another history", "hq", "replay", "--realm", "site-01", "--consumer", "after-fork")
-			local.requireSuccess("hq", "replay", "--consumer", "merged")
+			local.requireFailure("site-01-fork-1", "hq", "replay", "--consumer", "merged")
 			sharedPrefix := local.RunCommand("hq", "replay", "--realm", "site-01", "--consumer", "before-fork")
-			require.Equal(t, founding == "restore", sharedPrefix.ExitCode == 0, sharedPrefix.Stderr)
+			require.Equal(t, bootstrapMethod == "restore", sharedPrefix.ExitCode == 0, sharedPrefix.Stderr)
 		})
 	}
 }
@@ -267,7 +276,7 @@ func TestForkOfRolledBackDisksIsResolvedOrDropped(t *testing.T) {
 	local.appendEvents("site-01", 100)
 	local.requirePrefix("site-01", "site-01", newHistory)
 	restored := local.requireMirrored("hq", "site-01")
-	requireEachEventOnce(t, local.replay("hq-2", ""), slices.Concat(oldHistory, restored))
+	requireSiteEvents(t, local.replay("hq-2", ""), restored)
 }
 
 func TestUnshippedEventsAreSalvagedFromOneSurvivingNode(t *testing.T) {
@@ -292,13 +301,20 @@ func TestUnshippedEventsAreSalvagedFromOneSurvivingNode(t *testing.T) {
 	local.requirePrefix("hq", "site-01", expected)
 }
 
-func requireEachEventOnce(t *testing.T, merged, expected []api.Event) {
-	counts := map[[3]string]int{}
-	for _, event := range merged {
-		counts[[3]string{event.Stream, event.ID, event.Time.String()}]++
-	}
-	for _, event := range expected {
-		require.Equal(t, 1, counts[[3]string{event.Stream, event.ID, event.Time.String()}], "position %d", event.Position)
+func isOfSite(event api.Event) bool {
+	realm, _ := api.SplitStream(event.Stream)
+	return realm == "site-01"
+}
+
+// requireSiteEvents checks that the site's events in merged start with expected, and have consecutive positions.
+func requireSiteEvents(t *testing.T, merged, expected []api.Event) {
+	actual := slices.DeleteFunc(machinetest.UseOriginView(merged), func(event api.Event) bool { return !isOfSite(event) })
+	require.GreaterOrEqual(t, len(actual), len(expected))
+	for index, event := range actual {
+		require.EqualValues(t, index+1, event.Position)
+		if index < len(expected) {
+			require.Equal(t, expected[index], event)
+		}
 	}
 }
 
@@ -320,7 +336,7 @@ func TestHeadquartersIsRestoredFromABackupTakenUnderLoad(t *testing.T) {
 	eventlogtest.FlipBit(t, &vfs.OS{}, path, 10_000)
 	local.requireFailure("invalid backup", "hq", "restore", path, "--yes")
 	eventlogtest.FlipBit(t, &vfs.OS{}, path, 10_000)
-	local.requireSuccess("hq", "restore", path, "--yes")
+	local.requireSuccess("hq", "restore", path, "--yes", "--ignore-copies", "*")
 	local.requirePrefix("hq", "", merged)
 
 	local.Heal("site-01")

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -35,7 +36,18 @@ func (f restoreFleet) createBackup(realm string) (path string) {
 
 func (f restoreFleet) restoreBackup(realm, path string) {
 	f.replaceAllDisks(realm)
-	f.requireSuccess(realm, "restore", path, "--yes")
+	f.requireSuccess(realm, "restore", path, "--yes", "--ignore-copies", "*")
+}
+
+// confirmRestore runs a named consumer, which must fail, and again with the history that the error names.
+func (f restoreFleet) confirmRestore(realm string, consumer []string) (output string) {
+	f.t.Helper()
+	refused := f.RunCommand(realm, consumer...)
+	require.NotZero(f.t, refused.ExitCode, refused.Stdout)
+	require.Empty(f.t, refused.Stdout)
+	history := regexp.MustCompile(`with history (\w{16})`).FindStringSubmatch(refused.Stderr)
+	require.NotNil(f.t, history, refused.Stderr)
+	return f.requireSuccess(realm, append(consumer, "--history", history[1])...)
 }
 
 // refusal is the expectedID of a reader that must get failed_precondition.
@@ -74,7 +86,7 @@ func TestTokensResumeAfterARestoreOnlyWithinTheBackup(t *testing.T) {
 	local.appendBatch(200, 20)
 	assertNextEvent(t, shared, "", "2")
 	assertNextEvent(t, lost, allButRevisions, refusal)
-	require.Regexp(t, `(?s)"id":"2".*"id":"200"`, local.requireSuccess("site-01", consumer...))
+	require.Regexp(t, `(?s)"id":"2".*"id":"200"`, local.confirmRestore("site-01", consumer))
 	require.Regexp(t, `(?s)"id":"201".*"id":"202"`, local.requireSuccess("site-01", consumer...))
 	restored, secondBackup := local.saveReaders("site-01", 5), local.createBackup("site-01")
 	local.requirePrefix("site-01", "", local.replay("site-01-1", ""))
@@ -92,7 +104,7 @@ func TestTokensResumeAfterARestoreOnlyWithinTheBackup(t *testing.T) {
 	assertNextEvent(t, lost, allButRevisions, refusal)
 }
 
-func TestMergedTokensAndConsumersAreRefusedAfterARestoreFromTheMirror(t *testing.T) {
+func TestMergedCursorsAreRefusedButConsumersContinueAfterARestoreFromTheMirror(t *testing.T) {
 	local := startRestoreFleet(t, 1)
 	local.WaitForMirror("site-01", "hq")
 	local.appendBatch(0, 50)
@@ -110,8 +122,8 @@ func TestMergedTokensAndConsumersAreRefusedAfterARestoreFromTheMirror(t *testing
 	assertNextEvent(t, atSite, "merged", refusal)
 	assertNextEvent(t, atSite, "realm|stream", "2")
 	assertNextEvent(t, atHeadquarters, "", "2")
-	require.Contains(t, local.requireSuccess("site-01", realmConsumer...), `"id":"2"`)
-	local.requireFailure("another history", "site-01", mergedConsumer...)
+	require.Contains(t, local.confirmRestore("site-01", realmConsumer), `"id":"2"`)
+	require.Regexp(t, `^[^\n]*"id":"2"`, local.confirmRestore("site-01", mergedConsumer))
 
 	local.WaitForMirror("hq", "site-01")
 	previous := local.replay("site-01-1", "site-01")[last.Position-2]
@@ -180,25 +192,34 @@ func TestTokensResumeAfterAResolvedForkOnlyInTheSharedPrefix(t *testing.T) {
 	local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
 	local.WaitForMirror("hq", "site-01")
 	assertNextEvent(t, shared, "", "2")
-	assertNextEvent(t, lost, "merged", "101")
-	assertNextEvent(t, lost, "realm|stream", refusal)
-	// The old history ends before these tokens, so they need no generation.
+	assertNextEvent(t, lost, "", refusal)
+	for name, reader := range local.saveReaders("hq", 3) {
+		if name != "KurrentDB stream" {
+			_, reader.token, _ = reader.readNext(t.Context())
+			assertNextEvent(t, map[string]savedReader{name: reader}, "", "201")
+		}
+	}
+	// The old history ends before these tokens, so they need no history.
 	for name, token := range map[string]string{"KurrentDB stream": "8", "gRPC realm": position, "CLI realm": position} {
 		assertNextEvent(t, map[string]savedReader{name: {lost[name].resume, token}}, "", "206")
 	}
 }
 
-func TestPositionAfterARestoreNeedsTheCurrentFoundingAndAVersionDoesNot(t *testing.T) {
+func TestPositionAfterARestoreNeedsItsHistoryAndAVersionDoesNot(t *testing.T) {
 	local := startRestoreFleet(t, 1)
 	local.appendBatch(0, 3)
 	local.restoreBackup("site-01", local.createBackup("site-01"))
-	position := fmt.Sprint(local.appendBatch(200, 3).Position - 1)
+	result := local.appendBatch(200, 3)
+	position := fmt.Sprint(result.Position - 1)
 	readPage := func(expectedStatus int, path string) string {
 		return string(local.callHTTP(expectedStatus, http.MethodGet, "site-01-1", path, "", nil))
 	}
-	require.Contains(t, readPage(http.StatusConflict, "/v1/events?realm=site-01&after="+position), "founding_id")
-	require.Contains(t, readPage(http.StatusOK, "/v1/events?realm=site-01&limit=1&founding_id=current&after="+position), `"id":"202"`)
-	require.Contains(t, local.requireSuccess("site-01", "replay", "--json", "--limit=1", "--realm=site-01", "--founding-id=current", "--after", position), `"id":"202"`)
+	require.Contains(t, readPage(http.StatusConflict, "/v1/events?realm=site-01&after="+position), "pass its history")
+	for _, parameter := range []string{"history=current", "history=" + result.History.String(), "founding_id=current"} {
+		require.Contains(t, readPage(http.StatusOK, "/v1/events?realm=site-01&limit=1&"+parameter+"&after="+position), `"id":"202"`)
+		flag := "--" + strings.ReplaceAll(parameter, "_", "-")
+		require.Contains(t, local.requireSuccess("site-01", "replay", "--json", "--limit=1", "--realm=site-01", flag, "--after", position), `"id":"202"`)
+	}
 	require.Contains(t, readPage(http.StatusOK, "/v1/streams/"+forkedStream+"?limit=1&from=5"), `"id":"202"`)
 	require.Contains(t, readPage(http.StatusOK, "/v1/streams/"+forkedStream+"?from=6"), `"events":[]`)
 	readPage(http.StatusConflict, "/v1/streams/"+forkedStream+"?from=7")
@@ -218,4 +239,22 @@ func TestConditionOnTheRealmStreamRefusesAnAppendAfterARestore(t *testing.T) {
 	local.restoreBackup("site-01", path)
 	local.appendBatch(200, 1)
 	require.Equal(t, api.CodeWrongExpectedVersion, api.CodeOf(appendAfterFirstEvent()))
+}
+
+func TestConsumerOfAnotherRealmStopsWhenBothAreRestored(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	consumer := []string{"replay", "--json", "--realm=hq", "--stream-prefix=hq/orders", "--consumer=orders"}
+	consumeOrder := func(id string) {
+		local.requireSuccess("hq", "append", "hq/orders", "--id", id, "--type=Ordered", "--data={}")
+		local.WaitForMirror("site-01", "hq")
+		require.Contains(t, local.requireSuccess("site-01", consumer...), id)
+	}
+	consumeOrder("kept")
+	hqBackup, siteBackup := local.createBackup("hq"), local.createBackup("site-01")
+	consumeOrder("lost")
+	local.Kill("site-01-1")
+	local.restoreBackup("hq", hqBackup)
+	local.restoreBackup("site-01", siteBackup)
+	local.confirmRestore("site-01", consumer)
+	consumeOrder("replacement")
 }

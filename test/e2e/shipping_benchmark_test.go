@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event/workload"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
-	"github.com/kolvana/realmlog/internal/workload"
 	"github.com/kolvana/realmlog/test/harness"
 )
 

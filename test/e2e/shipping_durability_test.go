@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -62,7 +61,7 @@ func TestMirrorsFollowAReplacementOfAllMembersWithUplinksCut(t *testing.T) {
 	for index, spare := range hq.SpareNodes {
 		require.NoError(t, local.NewNodeClient("hq-3").AddMember(t.Context(), spare.Member()))
 		local.Restart(spare.Name)
-		local.WaitForStatus("hq-3", func(status api.Status) bool { return slices.Contains(status.Members, spare.Member()) })
+		local.WaitForStatus("hq-3", func(status api.Status) bool { return harness.ContainsMember(status.Members, spare.Member()) })
 		local.WaitForReady(spare.Name)
 		require.NoError(t, local.NewNodeClient(spare.Name).RemoveMember(t.Context(), hq.Nodes[index].Name))
 		local.Wipe(hq.Nodes[index].Name)

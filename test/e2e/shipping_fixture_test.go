@@ -14,9 +14,9 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/event/workload"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/workload"
 	"github.com/kolvana/realmlog/test/harness"
 )
 

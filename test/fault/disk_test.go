@@ -3,12 +3,13 @@ package fault
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/log/wal/waltest"
 	"github.com/kolvana/realmlog/test/checker/traffic"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -21,14 +22,18 @@ type diskFault struct {
 }
 
 // detectableDiskFaults are those that a node recognizes without a peer.
-var detectableDiskFaults = []diskFault{{"empty disk", prepareWipe}, newRollbackFault("old copy of the disk", replaceDirectory)}
-
-var diskFaults = append([]diskFault{
-	newRollbackFault("rollback that keeps inodes", overwriteDirectory),
+var detectableDiskFaults = []diskFault{
+	{"empty disk", prepareWipe},
+	{"damaged last WAL record", prepareTailDamage},
+	newRollbackFault("old copy of the disk", replaceDirectory),
+	newRollbackFault("old files copied over the current ones", harness.OverwriteDirectory),
+	newRollbackFault("old files and their times copied over the current ones", harness.OverwriteDirectoryWithTimes),
 	newFileFault("bit flips", harness.FlipBits),
 	newFileFault("truncated files", harness.TruncateFile),
 	newFileFault("deleted files", harness.DeleteFile),
-}, detectableDiskFaults...)
+}
+
+var diskFaults = append([]diskFault{newRollbackFault("rollback of the block device", harness.RollBackWithoutTrace)}, detectableDiskFaults...)
 
 func (f diskFault) injectAndRestart(ctx context.Context, target faultTarget) (func() error, error) {
 	damage, err := f.prepare(ctx, target)
@@ -53,6 +58,12 @@ func prepareWipe(_ context.Context, target faultTarget) (func() error, error) {
 	return func() error { return os.RemoveAll(target.node.DataDirectory) }, nil
 }
 
+func prepareTailDamage(_ context.Context, target faultTarget) (func() error, error) {
+	return func() error {
+		return waltest.DamageLastRecord(target.random, new(vfs.OS), filepath.Join(target.node.DataDirectory, harness.WALDirectory))
+	}, nil
+}
+
 // newFileFault damages one file, a few or all.
 func newFileFault(name string, damageFile harness.FileDamage) diskFault {
 	return diskFault{name, func(_ context.Context, target faultTarget) (func() error, error) {
@@ -73,7 +84,7 @@ func newRollbackFault(name string, restore func(dataDirectory, copyDirectory str
 	return diskFault{name, func(ctx context.Context, target faultTarget) (func() error, error) {
 		dataDirectory := target.node.DataDirectory
 		copyDirectory := dataDirectory + ".copy"
-		err := errors.Join(target.node.Pause(), os.CopyFS(copyDirectory, os.DirFS(dataDirectory)), target.node.Resume())
+		err := errors.Join(target.node.Pause(), harness.CopyDirectory(copyDirectory, dataDirectory), target.node.Resume())
 		sleepRandomly(ctx, target.random, faultDurations...)
 		return func() error { return errors.Join(restore(dataDirectory, copyDirectory), os.RemoveAll(copyDirectory)) }, err
 	}}
@@ -81,21 +92,4 @@ func newRollbackFault(name string, restore func(dataDirectory, copyDirectory str
 
 func replaceDirectory(dataDirectory, copyDirectory string) error {
 	return errors.Join(os.RemoveAll(dataDirectory), os.Rename(copyDirectory, dataDirectory))
-}
-
-// overwriteDirectory restores the content of files in place, as the rollback of a block device does.
-func overwriteDirectory(dataDirectory, copyDirectory string) error {
-	currentPaths, currentError := harness.ListFiles(dataDirectory)
-	oldPaths, err := harness.ListFiles(copyDirectory)
-	for _, path := range currentPaths {
-		if _, statError := os.Stat(filepath.Join(copyDirectory, path)); errors.Is(statError, fs.ErrNotExist) {
-			err = errors.Join(err, os.Remove(filepath.Join(dataDirectory, path)))
-		}
-	}
-	for _, path := range oldPaths {
-		content, readError := os.ReadFile(filepath.Join(copyDirectory, path))
-		restoredPath := filepath.Join(dataDirectory, path)
-		err = errors.Join(err, readError, os.MkdirAll(filepath.Dir(restoredPath), 0o700), os.WriteFile(restoredPath, content, 0o600))
-	}
-	return errors.Join(currentError, err)
 }

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	soakPlan   = plan{Workload: traffic.DefaultWorkload}
+	soakPlan   = plan{Workload: traffic.DefaultWorkload, hasGroupsAndPositions: true}
 	soakFaults = flag.String("faults", strings.Join(faultClasses, ","), "comma-separated classes of faults; empty injects none")
 )
 
@@ -28,12 +28,16 @@ func init() {
 	flag.IntVar(&soakPlan.Sites, "sites", 3, "count of sites")
 	flag.IntVar(&soakPlan.Nodes, "nodes", 5, "nodes per site")
 	flag.IntVar(&soakPlan.HQNodes, "hq-nodes", 5, "nodes of headquarters")
+	flag.IntVar(&soakPlan.HQStorageNodes, "hq-storage-nodes", 0, "storage nodes of headquarters")
+	flag.BoolVar(&soakPlan.placesMirrors, "place-mirrors", false, "keep even the short mirrors of headquarters on three nodes")
+	flag.BoolVar(&soakPlan.hasRetention, "retention", false, "archive, and delete on every node what is archived; use it with large batches")
+	flag.BoolVar(&soakPlan.packsArchive, "pack-archive", false, "store packed groups in the archive of -retention")
+	flag.BoolVar(&soakPlan.exportsHalf, "export-half", false, "export half of the streams of headquarters; requires -workers 0 and no -extended-rate")
 	flag.IntVar(&soakPlan.nodeCores, "node-cores", 0, "GOMAXPROCS of a site node; 0 derives it from the size of the fleet")
 	flag.IntVar(&soakPlan.Workers, "workers", 2, "workers per realm; 0 disables builds")
 	flag.Float64Var(&soakPlan.extendedRate, "extended-rate", 0, "further requests per second and realm, of all forms and through all interfaces; above 0 it enables TLS")
 	flag.StringVar(&soakPlan.previousExecutable, "upgrade-from", "", "absolute path of an earlier binary that starts the fleet; realms need 3 nodes or more")
 	flag.StringVar(&soakPlan.upgradedRealms, "upgrade-realms", "", "comma-separated realms that are upgraded from that binary; empty means all")
-	flag.StringVar(&soakPlan.deniedSystemCall, "deny", "", "system call that fails with EPERM: io_uring_setup or io_uring_enter")
 	flag.BoolVar(&soakPlan.hasRandomTopology, "random-topology", true, "add random links and mirrors between sites")
 	flag.DurationVar(&soakPlan.faultInterval, "fault-interval", 4*time.Second, "longest time between two faults of one realm")
 	flag.DurationVar(&soakPlan.linkOutage, "link-outage", 40*time.Second, "longest outage of a link")
@@ -47,7 +51,10 @@ func TestSoak(t *testing.T) {
 	}
 	p := soakPlan
 	p.Seed, p.faultClasses = cmp.Or(p.Seed, uint64(rand.Uint32())), strings.Fields(strings.ReplaceAll(*soakFaults, ",", " "))
-	require.Subset(t, append([]string{classMember, classFull}, faultClasses...), p.faultClasses, "-faults has an unknown class")
+	require.Subset(t, append([]string{classDuplicate, classMember, classRestore, classRevoke, classFull, classStall}, faultClasses...), p.faultClasses, "-faults has an unknown class")
+	if p.previousExecutable != "" {
+		p.previousExecutable = harness.WrapReleaseBinary(t, p.previousExecutable)
+	}
 	runPlan(t, p)
 }
 
@@ -74,18 +81,6 @@ func TestPromisesHoldUnderProcessAndClockFaults(t *testing.T) {
 	requireCoverage(t, p, "append/duplicate", "append/wrong_expected_version", "append/event_id_conflict", "append/outcome_unknown")
 }
 
-func TestPromisesHoldWithoutIOUring(t *testing.T) {
-	t.Parallel()
-	for systemCall := range deniableSystemCalls {
-		t.Run(systemCall, func(t *testing.T) {
-			t.Parallel()
-			p := newShortPlan(9, harness.Shape{HQNodes: 3}, classKill, classOutage)
-			p.deniedSystemCall = systemCall
-			requireCoverage(t, p)
-		})
-	}
-}
-
 func TestPromisesHoldUnderPeerPartitions(t *testing.T) {
 	t.Parallel()
 	requireCoverage(t, newShortPlan(2, harness.Shape{HQNodes: 5}, classPartition))
@@ -98,7 +93,14 @@ func TestPromisesHoldUnderDiskFaults(t *testing.T) {
 
 func TestPromisesHoldUnderWorkerFaults(t *testing.T) {
 	t.Parallel()
-	requireCoverage(t, newShortPlan(4, harness.Shape{HQNodes: 3, Workers: 3}, classWorker, classKill), "want/ok", "run/RunSucceeded", "run/RunFailed")
+	requireCoverage(t, newShortPlan(4, harness.Shape{HQNodes: 3, Workers: 3}, classWorker, classKill), "want/ok", "run/RunSucceeded", "run/RunFailed", "job_processes")
+}
+
+func TestNoJobsOverlapWhenRunsOfAnIsolatedWorkerAreRevoked(t *testing.T) {
+	t.Parallel()
+	p := newShortPlan(11, harness.Shape{HQNodes: 3, Workers: 3}, classRevoke, classKill)
+	p.BuildRequestsPerSecond, p.OperationsPerSecond = 20, 20
+	requireCoverage(t, p, "run/RunSucceeded", "run/RunCanceled", "job_processes")
 }
 
 func TestPromisesHoldInANetworkThatIsNeverWhole(t *testing.T) {
@@ -119,6 +121,7 @@ func newExtendedPlan(seed uint64, shape harness.Shape, classes ...string) plan {
 func TestPromisesHoldThroughEveryInterfaceWithTLS(t *testing.T) {
 	p := newExtendedPlan(6, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3}, classKill, classDisk, classLink)
 	requireCoverage(t, p, "unary:append", "cli:append", "cli:read", "kurrentdb:append", "kurrentdb:read",
+		"arrow:merged_replay", "arrow:replay", "restricted_arrow:merged_replay", "restricted_arrow:replay",
 		"listing/ok", "backward_replay/ok", "append/permission_denied")
 }
 
@@ -136,5 +139,5 @@ func TestAppendsAcrossASilentLinkAreRefusedPromptly(t *testing.T) {
 	t.Parallel()
 	p := newShortPlan(8, harness.Shape{Sites: 1, Nodes: 3, HQNodes: 3}, classLink)
 	p.linkOutage = time.Hour
-	requireCoverage(t, p, "unroutable_append/owner_unreachable")
+	runInChildProcess(t, func() { requireCoverage(t, p, "unroutable_append/owner_unreachable") })
 }

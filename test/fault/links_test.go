@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
-	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/test/checker"
 	"github.com/kolvana/realmlog/test/checker/traffic"
 	"github.com/kolvana/realmlog/test/harness"

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
@@ -34,7 +33,7 @@ func (f faultTarget) addVoter(ctx context.Context, realm *client.Client) error {
 		return err
 	}
 	status, err := realm.Status(ctx)
-	if err == nil && !slices.Contains(status.Members, f.node.Member()) {
+	if err == nil && !harness.ContainsMember(status.Members, f.node.Member()) {
 		err = fmt.Errorf("node %s is not a voter: %+v", f.node.Name, status.Members)
 	}
 	return err

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/test/checker"
 	"github.com/kolvana/realmlog/test/checker/traffic"
 )
@@ -43,10 +43,11 @@ func (r realmInjector) killMajority(ctx context.Context, random *rand.Rand) erro
 	return errors.Join(err, runConcurrently(repairs))
 }
 
-// killLastCopy lets a minority lag, damages the disks of another, and keeps down the only node that has the latest events.
+// killLastCopy lets a minority lag, damages the disks of up to as many nodes, and keeps down the others, which alone have the latest events.
 func (r realmInjector) killLastCopy(ctx context.Context, random *rand.Rand) error {
 	nodes, size := shuffleItems(random, r.realm.Nodes), r.minoritySize()
-	lagging, damaged, intact := nodes[:size], nodes[size:2*size], nodes[2*size:]
+	damagedEnd := size + traffic.ChooseItem(random, min(1, size), size)
+	lagging, damaged, intact := nodes[:size], nodes[size:damagedEnd], nodes[damagedEnd:]
 	defer r.beginFault(checker.Fault{}, "realm %s: kill %d nodes, so that they lag", r.realm.Name, size)()
 	if err := killNodes(lagging...); err != nil {
 		return err

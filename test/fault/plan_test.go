@@ -9,13 +9,17 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/internal/fleet/linkproxy"
 	"github.com/kolvana/realmlog/test/checker"
 	"github.com/kolvana/realmlog/test/checker/traffic"
 	"github.com/kolvana/realmlog/test/harness"
@@ -31,7 +35,10 @@ const (
 	classClock     = "clock"
 	classWorker    = "worker"
 	classLink      = "link"
+	classDuplicate = "duplicate"
 	classMember    = "member"
+	classRestore   = "restore"
+	classRevoke    = "revoke"
 	classFull      = "full"
 )
 
@@ -49,14 +56,22 @@ type plan struct {
 	harness.Shape
 	faultClasses      []string
 	hasRandomTopology bool
+	// exportsHalf restricts the exports of headquarters. It requires a fleet without workers.
+	exportsHalf bool
+	// placesMirrors keeps every mirror of headquarters on three nodes, however short it is.
+	placesMirrors bool
+	// hasRetention gives headquarters an archive, and every node a small budget.
+	hasRetention bool
+	// packsArchive stores packed groups in that archive.
+	packsArchive bool
+	// hasGroupsAndPositions is as in traffic.ChainWorkload.
+	hasGroupsAndPositions bool
 	// nodeCores is as in harness.Options.
 	nodeCores int
 	// extendedRate, if positive, enables TLS and a traffic.ExtendedWorkload of that rate.
 	extendedRate float64
 	// previousExecutable, if set, starts the fleet. The comma-separated upgradedRealms, or all, get a rolling upgrade.
 	previousExecutable, upgradedRealms string
-	// deniedSystemCall, if set, fails in every process of the fleet.
-	deniedSystemCall string
 
 	duration, faultInterval, linkOutage, settleTimeout, idleDuration time.Duration
 }
@@ -72,6 +87,10 @@ type injector struct {
 	links   []checker.Link
 	// executable is the binary of the checkout.
 	executable string
+	// realmLocks has, by realm, the lock that an episode of node faults or a restore holds.
+	realmLocks map[string]*sync.Mutex
+	// lacksDeletions is written by watchDeletions.
+	lacksDeletions atomic.Bool
 }
 
 // faultSource injects one fault and ends it. Each source is called repeatedly on a goroutine of its own.
@@ -82,9 +101,9 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	random := rand.New(rand.NewPCG(p.Seed, 1))
 	options := harness.Options{
 		Shape: p.Shape, HeartbeatInterval: heartbeatInterval, LeaseTimeout: leaseTimeout, NodeCores: p.nodeCores, SharesMemory: true,
-		ProxyPeers: p.hasClass(classPartition) || p.hasClass(classWorker),
+		ProxyPeers: p.hasClass(classPartition) || p.hasClass(classWorker) || p.hasClass(classRevoke),
 	}
-	if p.hasRandomTopology {
+	if p.hasRandomTopology && !p.hasClass(classRestore) {
 		options.DirectLinks, options.Mirrors = generateTopology(random, p.Sites)
 		t.Logf("direct links %+v, mirrors through headquarters %v", options.DirectLinks, options.Mirrors)
 	}
@@ -92,12 +111,24 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 		p.BuildRequestsPerSecond = 0
 	}
 	config := traffic.Config{Workload: p.Workload, Links: listLinks(options)}
+	if p.exportsHalf {
+		configureExports(&options, &config)
+	}
+	if p.hasRetention {
+		configureRetention(t, &options, &config, p.packsArchive)
+	}
 	if p.extendedRate > 0 {
 		options.CertificateDirectory = configureExtendedLoad(t, p, &config)
 	}
 	i := &injector{plan: p, t: t, links: config.Links, executable: harness.BuildBinary(t)}
+	if p.hasClass(classRestore) {
+		i.configureRestores(&options, &config)
+	}
 	i.startFleet(options)
 	directory := i.startSession(config)
+	if p.LongReplayers > 0 {
+		i.duration += i.session.Elapsed() // The session has appended their backlog.
+	}
 
 	stopUsageLog := i.startUsageLog()
 	err := i.recordHistory(random)
@@ -106,8 +137,17 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	if p.idleDuration > 0 {
 		i.logProgress("idle: " + measureIdleUsage(t, i.local, p.idleDuration).String())
 	}
+	if p.hasRetention {
+		i.requireDeletions()
+	}
 	// The check gets the cores and the memory of the nodes.
 	i.local.Close(0)
+	if p.exportsHalf {
+		i.requireOnlyExportsStored(options.HQExports)
+	}
+	if p.hasClass(classRestore) {
+		i.requireOnlyExportedChainsStored()
+	}
 	report, err := checker.Check(directory, checker.DefaultLimits)
 	require.NoError(t, err)
 	i.logProgress("the history is checked")
@@ -120,8 +160,8 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 
 func (i *injector) startFleet(options harness.Options) {
 	options.Executable = cmp.Or(i.previousExecutable, i.executable)
-	if i.deniedSystemCall != "" {
-		options.Executable = createLauncher(i.t, options.Executable, i.deniedSystemCall)
+	if i.placesMirrors {
+		configurePlacement(&options)
 	}
 	i.local = harness.Start(i.t, options)
 	if i.hasClass(classFull) {
@@ -131,7 +171,11 @@ func (i *injector) startFleet(options harness.Options) {
 }
 
 func (i *injector) recordHistory(random *rand.Rand) error {
-	faultError := i.runSources(random)
+	faultError := i.runWithSchedules(func() error { return i.runSources(random) })
+	for index := 0; i.hasRetention && index < i.Sites; index++ {
+		// Each node's final replay reads nearly all events through the uplink, whose round trip may still be 600 ms.
+		i.local.SetLink(i.local.Sites()[index].Name, linkproxy.Settings{State: linkproxy.StateUp})
+	}
 	ctx, cancel := context.WithCancel(i.t.Context())
 	defer cancel()
 	if faultError != nil {
@@ -169,10 +213,13 @@ func (i *injector) startSession(config traffic.Config) string {
 }
 
 func (i *injector) listSources() (sources []faultSource) {
+	i.realmLocks = map[string]*sync.Mutex{}
 	for _, realm := range i.local.Realms() {
-		faults := realmInjector{injector: i, realm: realm}
+		i.realmLocks[realm.Name] = new(sync.Mutex)
+		faults := realmInjector{injector: i, realm: realm, clockRandom: rand.New(rand.NewPCG(i.Seed, uint64(len(sources))))}
 		needsUpgrade := i.upgradesRealm(realm.Name)
 		sources = append(sources, func(ctx context.Context, random *rand.Rand) error {
+			defer i.lockRealm(realm)()
 			if needsUpgrade {
 				needsUpgrade = false
 				return faults.upgradeNodes(ctx)
@@ -183,15 +230,34 @@ func (i *injector) listSources() (sources []faultSource) {
 			sources = append(sources, faults.stepClock)
 		}
 		if i.hasClass(classWorker) && len(realm.Workers) > 0 {
-			sources = append(sources, faults.injectWorkerFault)
+			sources = append(sources, faults.excludeRestores(faults.injectWorkerFault))
+		}
+		if i.hasClass(classRevoke) && len(realm.Workers) > 0 {
+			sources = append(sources, faults.excludeRestores(faults.newRevocationSource()))
 		}
 	}
+	if i.hasClass(classDuplicate) && i.Sites > 0 {
+		sources = append(sources, i.newDuplicateSource())
+	}
+	if i.hasClass(classRestore) {
+		sources = append(sources, i.newRestoreSource(), i.interruptExport)
+	}
 	return sources
+}
+
+func (i *injector) lockRealm(realm *fleet.Realm) (unlock func()) {
+	i.realmLocks[realm.Name].Lock()
+	return i.realmLocks[realm.Name].Unlock
 }
 
 // runSources returns once the duration has passed and all faults have ended, or after the first error.
 func (i *injector) runSources(seeds *rand.Rand) error {
 	group, ctx := errgroup.WithContext(i.t.Context())
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	if i.hasRetention {
+		watcher.Go(func() { i.watchDeletions(ctx) })
+	}
 	for _, injectFault := range i.listSources() {
 		random := traffic.DeriveRandom(seeds)
 		group.Go(func() (err error) {
@@ -209,7 +275,18 @@ func (i *injector) runSources(seeds *rand.Rand) error {
 
 // sleepWithinRun sleeps for duration, or until the run ends, and reports whether another fault may start.
 func (i *injector) sleepWithinRun(ctx context.Context, duration time.Duration) bool {
-	return notify.Sleep(ctx, min(duration, i.duration-i.session.Elapsed())) == nil && i.session.Elapsed() < i.duration
+	return notify.Sleep(ctx, min(duration, i.computeRemainingTime())) == nil && i.computeRemainingTime() > 0
+}
+
+// computeRemainingTime prolongs the faults and the load, by at most settleTimeout, until consumer groups have had each kind of
+// delivery and each realm with retention has deleted events. Both depend on the host's speed: a member receives a page only if
+// it outlives the leases of its predecessors, and a file expires only once a later one is full.
+func (i *injector) computeRemainingTime() time.Duration {
+	remaining := i.duration - i.session.Elapsed()
+	if i.session.LacksGroupDeliveries() || i.lacksDeletions.Load() {
+		remaining += i.settleTimeout
+	}
+	return remaining
 }
 
 // beginFault logs a fault that starts now. The returned function ends it and adds it to the history.

@@ -22,12 +22,14 @@ var faultDurations = []time.Duration{100 * time.Millisecond, time.Second, 3 * ti
 type realmInjector struct {
 	*injector
 	realm *fleet.Realm
+	// clockRandom is used only by injectNodeFaults, and leaves its other choices independent of classClock.
+	clockRandom *rand.Rand
 }
 
 // injectNodeFaults runs one episode of faults and waits until the realm has recovered from it.
 // Episodes do not overlap, so at most a minority of the disks is old or damaged at any time.
 func (r realmInjector) injectNodeFaults(ctx context.Context, random *rand.Rand) error {
-	episodes := slices.Repeat([]faultSource{r.failMinority}, 5)
+	episodes := slices.Repeat([]faultSource{r.withWrongClocks(r.failMinority)}, 5)
 	if r.hasClass(classPartition) && len(r.realm.Nodes) >= 3 {
 		episodes = append(episodes, r.blockRandomPeers)
 	}
@@ -36,6 +38,9 @@ func (r realmInjector) injectNodeFaults(ctx context.Context, random *rand.Rand) 
 	}
 	if r.hasClass(classOutage) && r.hasClass(classDisk) && r.minoritySize() > 0 {
 		episodes = append(episodes, r.killLastCopy)
+	}
+	if r.hasClass(classStall) {
+		episodes = append(episodes, slices.Repeat([]faultSource{r.stallAllDisks}, 5)...)
 	}
 	if err := traffic.ChooseItem(random, episodes...)(ctx, random); err != nil {
 		return err
@@ -50,7 +55,9 @@ func (r realmInjector) injectNodeFaults(ctx context.Context, random *rand.Rand) 
 	})
 }
 
-func (r realmInjector) minoritySize() int { return (len(r.realm.Nodes) - 1) / 2 }
+func (r realmInjector) minoritySize() int {
+	return (len(slices.DeleteFunc(slices.Clone(r.realm.Nodes), func(node *fleet.Node) bool { return node.IsStorage })) - 1) / 2
+}
 
 // shuffleNodes returns the nodes in random order, but in half of the calls with the leader first.
 func (r realmInjector) shuffleNodes(ctx context.Context, random *rand.Rand) ([]*fleet.Node, error) {
@@ -138,18 +145,6 @@ func (r realmInjector) blockRandomPeers(ctx context.Context, random *rand.Rand) 
 		return err
 	}
 	return r.realm.SetBlockedPeers(nil)
-}
-
-// stepClock gives one node a wrong clock, independently of its other faults.
-func (r realmInjector) stepClock(ctx context.Context, random *rand.Rand) error {
-	node := traffic.ChooseItem(random, r.realm.Nodes...)
-	offset := traffic.ChooseItem[time.Duration](random, -1, 1) * traffic.ChooseItem(random, time.Minute, time.Hour, 365*24*time.Hour)
-	defer r.beginFault(checker.Fault{}, "node %s: clock offset %v", node.Name, offset)()
-	if err := node.SetClock(ctx, fleet.ClockSettings{OffsetMilliseconds: offset.Milliseconds()}); err != nil {
-		return err
-	}
-	r.sleepWithinRun(ctx, chooseDuration(random, 15*r.faultInterval))
-	return node.SetClock(ctx, fleet.ClockSettings{})
 }
 
 func (r realmInjector) injectWorkerFault(ctx context.Context, random *rand.Rand) (err error) {

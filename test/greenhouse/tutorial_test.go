@@ -24,7 +24,7 @@ const tutorialHQAddress = "127.0.0.1:21000"
 var (
 	consoleBlockPattern = regexp.MustCompile("(?s)```console(\n.*?)\n```")
 	// queryPattern matches the read-only commands, which are repeated until asynchronous work has reached the documented state.
-	queryPattern = regexp.MustCompile(`^realmlog (read|\w+ (list|why|cat)) `)
+	queryPattern = regexp.MustCompile(`^realmlog (read|status|\w+ (list|why|cat)) `)
 )
 
 // tutorialStep is a command and lines of its output, in order. In a line, "..." matches any text.

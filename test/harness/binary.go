@@ -17,8 +17,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 var buildBinaryOnce = sync.OnceValues(buildBinary)
@@ -38,12 +38,19 @@ func IsRaceEnabled() bool {
 	return found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
-func buildBinary() (string, error) {
+func findModuleDirectory() (string, error) {
 	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/kolvana/realmlog").Output()
 	if err != nil {
 		return "", fmt.Errorf("locate the module: %w", err)
 	}
-	moduleDirectory := strings.TrimSpace(string(output))
+	return strings.TrimSpace(string(output)), nil
+}
+
+func buildBinary() (string, error) {
+	moduleDirectory, err := findModuleDirectory()
+	if err != nil {
+		return "", err
+	}
 	checkoutHash := sha256.Sum256([]byte(moduleDirectory))
 	directory, err := createSharedDirectory(fmt.Sprintf("%x-race-%t", checkoutHash[:6], IsRaceEnabled()))
 	if err != nil {

@@ -30,7 +30,7 @@ type CommandResult struct {
 func NewCommand(ctx context.Context, t testing.TB, arguments ...string) *exec.Cmd {
 	t.Helper()
 	command := exec.CommandContext(ctx, BuildBinary(t), arguments...)
-	command.Env = append(fleet.ListInheritedEnvironment(), raceEnvironment)
+	command.Env = append(fleet.ListInheritedEnvironment(), raceEnvironment, invalidEndpointEnvironment)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }

@@ -34,6 +34,9 @@ const Timeout = 2 * time.Minute
 // raceEnvironment removes the second that a race-enabled process waits before it exits.
 const raceEnvironment = "GORACE=atexit_sleep_ms=0"
 
+// invalidEndpointEnvironment makes an s3:// URL an error, instead of a request to AWS, unless the test names its own server.
+const invalidEndpointEnvironment = "AWS_ENDPOINT_URL_S3=none"
+
 type (
 	// Options describes the fleet. Start fills in Executable and Directory if they are empty.
 	Options = fleet.Options
@@ -58,7 +61,7 @@ func Start(t testing.TB, options Options) *Fleet {
 	if options.Directory == "" {
 		options.Directory = CreateFleetDirectory(t)
 	}
-	options.Environment = append([]string{raceEnvironment}, options.Environment...)
+	options.Environment = append([]string{raceEnvironment, invalidEndpointEnvironment}, options.Environment...)
 	inner, err := fleet.New(options)
 	require.NoError(t, err)
 	local := &Fleet{Fleet: inner, t: t}

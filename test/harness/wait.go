@@ -53,7 +53,7 @@ func (f *Fleet) WaitForLeader(realm string) (leader *fleet.Node) {
 	return leader
 }
 
-// ListNodeNames returns the names of the founding nodes of realm.
+// ListNodeNames returns the names of the initial nodes of realm.
 func (f *Fleet) ListNodeNames(realm string) (names []string) {
 	for _, node := range f.Realm(realm).Nodes {
 		names = append(names, node.Name)

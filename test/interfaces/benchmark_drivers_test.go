@@ -26,7 +26,7 @@ import (
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -87,7 +87,7 @@ type connections struct {
 
 func connectDrivers(b *testing.B, local *harness.Fleet, node *fleet.Node) map[string]driver {
 	connection, err := grpc.NewClient(node.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(wire.MaxResponseBytes)))
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(protoconv.MaxResponseBytes)))
 	require.NoError(b, err)
 	config, err := kurrentdb.ParseConnectionString("kurrentdb://" + node.GRPCAddress + "?tls=false")
 	require.NoError(b, err)
@@ -130,7 +130,7 @@ func (c connections) readWithStub(ctx context.Context, selected selection, visit
 	var stream grpc.ClientStream
 	var page interface{ GetEvents() []*pb.Event } = &pb.EventPage{}
 	if selected.stream == "" {
-		stream, err = c.stub.SubscribeEvents(ctx, wire.ToReadEventsRequest(selected.toRequest()))
+		stream, err = c.stub.SubscribeEvents(ctx, protoconv.ToReadEventsRequest(selected.toRequest()))
 	} else {
 		page = &pb.StreamPage{}
 		stream, err = c.stub.SubscribeStream(ctx, &pb.ReadStreamRequest{Stream: selected.stream})

@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/bench/load"
-	"github.com/kolvana/realmlog/internal/notify"
 )
 
 // measureOperation returns the text of a cell, which is "-" if the interface lacks the operation.

@@ -20,7 +20,7 @@ func TestHTTPAppendOutcomes(t *testing.T) {
 	local := harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 3}})
 	node := httpNode(local.ListFollowers("hq")[0].HTTPAddress)
 	const first = `{"expected_version": "no_stream", "events": [{"id": "r-1", "type": "SensorReading", "data": {"temperature_c": 21.4}}]}`
-	require.JSONEq(t, `{"stream":"hq/a","first_version":0,"last_version":0,"position":2,"duplicate":false}`, node.post(t, "/v1/streams/hq/a", first).text)
+	require.Regexp(t, `^{"stream":"hq/a","first_version":0,"last_version":0,"position":2,"history":"\w{16}","duplicate":false}\s*$`, node.post(t, "/v1/streams/hq/a", first).text)
 	require.True(t, node.post(t, "/v1/streams/hq/a", "\uFEFF"+first).Duplicate)
 	node.requireError(t, api.CodeEventIDConflict, http.MethodPost, "/v1/streams/hq/a", strings.Replace(first, "21.4", "22", 1))
 	refusal := node.requireError(t, api.CodeWrongExpectedVersion, http.MethodPost, "/v1/streams/hq/a", strings.Replace(first, "r-1", "r-2", 1))

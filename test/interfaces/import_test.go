@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/importer"
+	"github.com/kolvana/realmlog/internal/cli/importer"
 )
 
 // formatLines returns lineCount lines, whose data is their index, over three streams with prefix.

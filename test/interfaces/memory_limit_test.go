@@ -19,9 +19,9 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
-	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -215,7 +215,7 @@ func (r *limitedRealm) addLargeUnaryWriters() {
 		stub := pb.NewStoreClient(dialWithSmallWindow(r.b, r.leader.GRPCAddress))
 		r.addCallers(largeWriterCount/16, func(ctx context.Context, _ *rand.Rand) error {
 			_, err := stub.Append(ctx, &pb.AppendRequest{Appends: []*pb.StreamAppend{{Stream: "hq/" + uuid.NewString(), Expectation: pb.Expectation_EXPECTATION_ANY, Events: events}}})
-			if refusal := wire.FromStatusError(err); refusal != nil {
+			if refusal := protoconv.FromStatusError(err); refusal != nil {
 				return refusal
 			}
 			return err

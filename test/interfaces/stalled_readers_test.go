@@ -13,7 +13,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/readbudget"
+	"github.com/kolvana/realmlog/internal/budget"
 )
 
 func dialWithSmallWindow(t testing.TB, address string) *grpc.ClientConn {
@@ -72,7 +72,7 @@ func TestStalledReadersUseBoundedMemoryAndBlockNoOthers(t *testing.T) {
 		}
 		heapBytes := node.measureLiveHeap(t)
 		t.Logf("live heap: %d MiB", heapBytes>>20)
-		require.Less(t, heapBytes, 2*readbudget.DefaultCapacity)
+		require.Less(t, heapBytes, budget.DefaultCapacity)
 		requireReplay(store, func() {})
 	})
 }

@@ -109,7 +109,7 @@ func TestConsumerResumesAfterAKillAndIgnoresCursorEvents(t *testing.T) {
 		position := node.post(t, "/v1/streams/hq/a", formatAppend(round*3, 3, "0")).Position
 		saved, err := store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/consumer/warehouse", From: new(api.Version(round)), Wait: true})
 		require.NoError(t, err)
-		require.Regexp(t, fmt.Sprintf(`^{"cursor":%d,"event_time":"[^"]+"}$`, position), string(saved.Events[0].Data))
+		require.Regexp(t, fmt.Sprintf(`^{"cursor":%d,"event_time":"[^"]+","token":"[^"]+"}$`, position), string(saved.Events[0].Data))
 		consumer.SendSignal(signal)
 		result := consumer.WaitForExit()
 		require.Equal(t, signal == os.Interrupt, result.ExitCode == 0, result.Stderr)

@@ -104,9 +104,12 @@ func TestOnlyAdminsDefineJobsAndScheduleRuns(t *testing.T) {
 	worker := f.connectClient(f.addUser("board", "worker"), "hq")
 	for kind, eventType := range map[string]string{"run": "RunSucceeded", "partition": "PartitionBuilt", "log": "LogChunk", "worker": "WorkerStopped"} {
 		requireDenied(t, extractError(application.Append(ctx, newAppend("hq/build/"+kind+"/a", eventType))))
-		require.NoError(t, extractError(worker.Append(ctx, newAppend("hq/build/"+kind+"/a", eventType))))
+		if kind != "worker" {
+			requireDenied(t, extractError(worker.Append(ctx, newAppend("hq/build/"+kind+"/a", eventType))))
+		}
 	}
-	newerFormat := newAppend("hq/build/log/a", "LogChunk")
+	require.NoError(t, extractError(worker.Append(ctx, newAppend("hq/build/worker/a", "WorkerStopped"))))
+	newerFormat := newAppend("hq/build/worker/a", "WorkerStopped")
 	newerFormat.Events[0].Metadata = []byte(`{"build_format": 1000}`)
 	requireDenied(t, f.appendEvent(worker, "hq/sensor"), extractError(worker.Append(ctx, newerFormat)))
 	for _, store := range []*client.Client{application, worker} {
@@ -118,6 +121,7 @@ func TestOnlyAdminsDefineJobsAndScheduleRuns(t *testing.T) {
 		requireDenied(t,
 			extractError(store.ApplyJobs(ctx, api.ApplyJobsRequest{Jobs: []api.Job{{Name: "a", Partition: "a", Command: []string{"true"}}}})),
 			extractError(store.DeleteJob(ctx, api.JobRequest{Name: "a"})),
+			extractError(store.RebuildJob(ctx, api.JobRequest{Name: "a"})),
 			extractError(store.CancelRun(ctx, api.CancelRequest{ID: "hq.a"})),
 			extractError(store.CreateTaint(ctx, api.CreateTaintRequest{Partition: "hq/a"})),
 			extractError(store.DrainWorker(ctx, api.DrainWorkerRequest{Name: "a"})),
@@ -136,6 +140,7 @@ func TestMaintenanceNeedsAdminWithoutPrefix(t *testing.T) {
 		extractError(limited.CheckRestoreTarget(ctx)),
 		extractError(limited.Restore(ctx, api.RestoreRequest{}, strings.NewReader("backup"))),
 		extractError(limited.FenceMirror(ctx, api.FenceRequest{Realm: "site-01"})),
+		extractError(limited.RetireRealm(ctx, api.RetireRequest{Realm: "site-01"})),
 		extractError(limited.ResolveFork(ctx, api.ResolveForkRequest{Realm: "site-01"})),
 		f.callHTTP(credentials, "hq", "GET /v1/backup", nil),
 		f.callHTTP(credentials, "hq", "GET /debug/pprof/heap", nil),

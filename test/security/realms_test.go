@@ -12,7 +12,6 @@ import (
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/node"
-	"github.com/kolvana/realmlog/internal/server/access"
 	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -36,7 +35,7 @@ func TestNoRealmAppendsToBuildOrConsumerStreamsOfAnother(t *testing.T) {
 
 func TestAnotherRealmAppendsOnlyWhereARuleAllowsIt(t *testing.T) {
 	f := startFleet(t, harness.Options{Shape: harness.Shape{Sites: 1}, ConfigureNode: func(config *node.Config) {
-		config.RemoteAppends = map[string]access.RemoteAppendRules{"hq": {
+		config.RemoteAppends = map[string]api.PrefixRules{"hq": {
 			{Realms: []string{"site-*"}, Prefixes: []string{"hq/inbox/{realm}/"}},
 			{Realms: []string{"site-02"}, Prefixes: []string{"hq/orders"}},
 		}}[config.Realm]

@@ -7,19 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
-	"github.com/kolvana/realmlog/internal/vfs"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
 func TestProposalSurvivesALeaderKill(t *testing.T) {
-	r, a, _, _, _, e := foundFiveNodes(t)
+	r, a, _, _, _, e := bootstrapFiveNodes(t)
 	a.Kill()
 	require.Less(t, r.commit(e), 300*time.Millisecond)
 }
 
 func TestPausedLeaderIsReplacedAndGivesNoStaleRead(t *testing.T) {
-	r, a, _, _, _, e := foundFiveNodes(t)
+	r, a, _, _, _, e := bootstrapFiveNodes(t)
 	a.Pause()
 	r.isolateGroup(a)
 	require.Less(t, r.commit(e), time.Second)
@@ -30,7 +30,7 @@ func TestPausedLeaderIsReplacedAndGivesNoStaleRead(t *testing.T) {
 }
 
 func TestPauseOfTheWholeHostCausesNoElection(t *testing.T) {
-	r, a, _, _, _, _ := foundFiveNodes(t)
+	r, a, _, _, _, _ := bootstrapFiveNodes(t)
 	term := a.Status().Term
 	for _, node := range r.realm.Nodes {
 		node.Pause()
@@ -45,7 +45,7 @@ func TestPauseOfTheWholeHostCausesNoElection(t *testing.T) {
 
 func TestStalledLeaderDiskDelaysNoCommitAndMovesLeadership(t *testing.T) {
 	for _, latency := range []time.Duration{300 * time.Millisecond, time.Hour} {
-		r, a, _, _, _, e := foundFiveNodes(t)
+		r, a, _, _, _, e := bootstrapFiveNodes(t)
 		a.SyncLatency = latency
 		require.Less(t, r.commit(a), 100*time.Millisecond)
 		for range 100 {
@@ -58,7 +58,7 @@ func TestStalledLeaderDiskDelaysNoCommitAndMovesLeadership(t *testing.T) {
 
 func TestLeaderWithASaturatedDiskKeepsItsRole(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
-	leader := r.foundRealm(3)[0]
+	leader := r.bootstrapRealm(3)[0]
 	require.Equal(t, api.StateLeader, leader.Status().State)
 	term := leader.Status().Term
 	leader.SyncLatency = 300 * time.Millisecond
@@ -70,7 +70,7 @@ func TestLeaderWithASaturatedDiskKeepsItsRole(t *testing.T) {
 }
 
 func TestFollowerWithAStalledDiskRefusesAtOnce(t *testing.T) {
-	r, a, b, _, _, _ := foundFiveNodes(t)
+	r, a, b, _, _, _ := bootstrapFiveNodes(t)
 	b.SyncLatency = time.Hour
 	r.commit(a)
 	r.RunFor(3 * time.Second)
@@ -79,7 +79,7 @@ func TestFollowerWithAStalledDiskRefusesAtOnce(t *testing.T) {
 
 func TestEquallySlowDisksCauseNoElectionAndAllowOne(t *testing.T) {
 	for _, latency := range []time.Duration{300 * time.Millisecond, 2 * time.Second, 8 * time.Second} {
-		r, a, b, c, d, e := foundFiveNodes(t)
+		r, a, b, c, d, e := bootstrapFiveNodes(t)
 		term := a.Status().Term
 		for _, node := range r.realm.Nodes {
 			node.SyncLatency = latency
@@ -93,7 +93,7 @@ func TestEquallySlowDisksCauseNoElectionAndAllowOne(t *testing.T) {
 }
 
 func TestLeaderThatCannotSendLargeMessagesIsReplaced(t *testing.T) {
-	r, a, _, _, _, e := foundFiveNodes(t)
+	r, a, _, _, _, e := bootstrapFiveNodes(t)
 	for _, node := range r.realm.Nodes {
 		r.realm.Network.LimitSize(a.Name, node.Name, simulation.SmallMessageBytes)
 	}
@@ -101,14 +101,14 @@ func TestLeaderThatCannotSendLargeMessagesIsReplaced(t *testing.T) {
 }
 
 func TestLeaderThatNeedsAStalledFollowerYieldsToAConnectedMajority(t *testing.T) {
-	r, a, b, c, d, e := foundFiveNodes(t)
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	b.SyncLatency = time.Hour
 	r.realm.Partition([]*simulation.Node{a, b}, []*simulation.Node{d, e})
 	r.commit(c)
 }
 
 func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
-	r, a, _, _, _, e := foundFiveNodes(t)
+	r, a, _, _, _, e := bootstrapFiveNodes(t)
 	for _, node := range r.realm.Nodes {
 		r.realm.Network.Block(node.Name, a.Name)
 	}
@@ -116,7 +116,7 @@ func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
 }
 
 func TestFollowersCutOffFromTheLeaderDoNotDisruptIt(t *testing.T) {
-	r, a, b, c, _, e := foundFiveNodes(t)
+	r, a, b, c, _, e := bootstrapFiveNodes(t)
 	term := a.Status().Term
 	for range 20 {
 		r.realm.Partition([]*simulation.Node{a}, []*simulation.Node{b, c})
@@ -132,7 +132,7 @@ func TestLogStaysBoundedAndAFollowerConvergesUnderLoad(t *testing.T) {
 	const commandBytes, checkpointBytes = 1000, 100_000
 	r := newRealmTest(t, *simulation.FirstSeed)
 	r.realm.Config.CheckpointBytes = checkpointBytes
-	nodes := r.foundRealm(3)
+	nodes := r.bootstrapRealm(3)
 	leader, follower := nodes[0], nodes[2]
 	follower.Kill()
 	r.Repeat(10*time.Millisecond, func() {
@@ -150,7 +150,7 @@ func TestLogStaysBoundedAndAFollowerConvergesUnderLoad(t *testing.T) {
 
 func TestOneEntryCostsOneSyncPerNode(t *testing.T) {
 	const entryCount = 20
-	r, a, _, _, _, _ := foundFiveNodes(t)
+	r, a, _, _, _, _ := bootstrapFiveNodes(t)
 	syncCount := 0
 	for _, node := range r.realm.Nodes {
 		node.FS.SetHook(func(operation vfs.Operation, _ string) error {
@@ -171,7 +171,7 @@ func TestOneEntryCostsOneSyncPerNode(t *testing.T) {
 }
 
 func TestOverloadIsRefusedAtOnce(t *testing.T) {
-	r, _, b, _, _, _ := foundFiveNodes(t)
+	r, _, b, _, _, _ := bootstrapFiveNodes(t)
 	for !r.propose(b, 0).resolved {
 		require.Less(t, len(r.proposals), 1<<20)
 	}
@@ -184,7 +184,7 @@ func TestOverloadIsRefusedAtOnce(t *testing.T) {
 func TestWrongClockDoesNotWinAgainstASinglePeer(t *testing.T) {
 	for _, offset := range []time.Duration{-year, year} {
 		r := newRealmTest(t, *simulation.FirstSeed)
-		nodes := r.foundRealm(3)
+		nodes := r.bootstrapRealm(3)
 		for _, wrongClock := range nodes[:2] {
 			simulation.CutPower(nodes...)
 			wrongClock.ClockOffset = offset

@@ -5,7 +5,8 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/log/wal/waltest"
 )
 
 // Damage changes the disk of a node that is down.
@@ -66,4 +67,31 @@ func (f *Faults) FlipBit(directory string) Damage {
 		_, err := file.WriteAt([]byte{value[0] ^ 1}, offset)
 		return err
 	})
+}
+
+// listDetectableDamages returns every kind of loss that a node recognizes without a peer. The parameter old is an earlier state of its disk.
+func (f *Faults) listDetectableDamages(old *vfs.Memory) []Damage {
+	replaceDirectory := func(node *Node) error {
+		node.FS = old.Copy()
+		return nil
+	}
+	return []Damage{
+		f.wipeDisk, replaceDirectory, f.copyWithAnyTool(old), f.copyWithAnyTool(old), f.damageLastRecord, f.damageLastRecord,
+		removeLastWALFile, f.TruncateFile(RaftDirectory), f.RemoveFile(RaftDirectory), f.FlipBit(RaftDirectory),
+	}
+}
+
+func (f *Faults) damageLastRecord(node *Node) error {
+	node.Config.Logger.Info("fault: damaging the last WAL record")
+	node.FS.SetCapacity(0)
+	return waltest.DamageLastRecord(f.Realm.Scheduler.Random, node.FS, walDirectory)
+}
+
+func removeLastWALFile(node *Node) error {
+	record, err := waltest.FindLastRecord(node.FS, walDirectory)
+	if err != nil || record.Path == "" {
+		return err
+	}
+	node.Config.Logger.Info("fault: deleting a file", "path", record.Path)
+	return errors.Join(node.FS.Remove(record.Path), node.FS.SyncDir(walDirectory))
 }

@@ -16,7 +16,7 @@ import (
 // learns of each end within maxRefusalDelay. It returns the virtual time until the next commit.
 func measureOutage(t *testing.T, seed uint64, killCount int, maxRefusalDelay time.Duration) time.Duration {
 	r := newRealmTest(t, seed)
-	nodes := r.foundRealm(5)
+	nodes := r.bootstrapRealm(5)
 	killed, survivors := nodes[:killCount], nodes[killCount:]
 	r.realm.Network.Latency = time.Millisecond
 	for _, survivor := range survivors {

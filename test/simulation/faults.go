@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
 const (
@@ -50,8 +50,8 @@ func (f *Faults) InjectAny() {
 		func() { r.Partition(shuffled[:half], shuffled[half+1:]) },
 		func() { f.dropLargeMessages(node) },
 		func() { f.takeBackup(node) },
-		func() { f.LoseData(node, f.wipeDisk, f.restoreCopy, f.TruncateFile(walDirectory)) },
-		func() { f.LoseData(other, f.wipeDisk, f.restoreCopy, f.TruncateFile(walDirectory)) },
+		func() { f.LoseData(node, f.listDetectableDamages(f.drawBackup(node))...) },
+		func() { f.LoseData(other, f.listDetectableDamages(f.drawBackup(other))...) },
 		func() { f.restartWithPowerLoss(other) },
 		other.Repair, other.Repair, other.Repair, other.Repair, r.Network.Heal, r.Network.Heal, f.RepairAll, f.RepairAll,
 	)()
@@ -111,7 +111,7 @@ func (f *Faults) loseLatestCopies() {
 		r.Network.Heal()
 		r.Partition([]*Node{leader}, r.Nodes)
 		for _, holder := range holders {
-			f.LoseData(holder, f.wipeDisk, f.restoreCopy)
+			f.LoseData(holder, f.listDetectableDamages(f.drawBackup(holder))...)
 		}
 	})
 }
@@ -235,15 +235,15 @@ func (f *Faults) wipeDisk(node *Node) error {
 	return nil
 }
 
-func (f *Faults) restoreImage(node *Node) error {
+// drawBackup returns the durable state of the disk if node has no backup.
+func (f *Faults) drawBackup(node *Node) *vfs.Memory {
 	if backups := f.backups[node]; len(backups) > 0 {
-		node.FS = DrawItem(f.Realm.Scheduler, backups...).Clone()
+		return DrawItem(f.Realm.Scheduler, backups...)
 	}
-	return nil
+	return node.FS.Crash(nil)
 }
 
-func (f *Faults) restoreCopy(node *Node) error {
-	err := f.restoreImage(node)
-	node.FS = node.FS.Copy()
-	return err
+func (f *Faults) restoreImage(node *Node) error {
+	node.FS = f.drawBackup(node).Clone()
+	return nil
 }

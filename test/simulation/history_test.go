@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/test/simulation"
 )
@@ -76,7 +76,7 @@ func findMachine(node *simulation.Node) *prefixMachine { return node.Machine().(
 
 func (m *prefixMachine) Restore(manifest []byte) error {
 	if manifest != nil && m.test.lostMachines[m.node] {
-		return codec.ErrCorrupt
+		return bincodec.ErrCorrupt
 	}
 	m.length = decodeManifest(manifest)
 	return nil
@@ -150,7 +150,8 @@ func (m *prefixMachine) Install(_ context.Context, manifest []byte) error {
 	}
 	m.fetchedLength = max(m.fetchedLength, m.length)
 	m.fetchedLength = max(m.fetchedLength, min(available, m.fetchedLength+m.test.fetchCount))
-	if m.installing = m.fetchedLength < target; m.installing {
+	m.installing = m.fetchedLength < target
+	if m.installing {
 		return simulation.ErrWouldBlock
 	}
 	m.length, m.fetchedLength = target, target

@@ -25,7 +25,7 @@ func (r *realmTest) changeMembership(operation wire.Operation, member *simulatio
 
 func TestRemovalThatLeavesNoHealthyMajorityIsRefused(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
-	nodes := r.foundRealm(3)
+	nodes := r.bootstrapRealm(3)
 	nodes[2].Kill()
 	r.RunFor(time.Second)
 	require.Equal(t, api.CodeFailedPrecondition, r.changeMembership(wire.OperationRemove, nodes[1]))
@@ -37,7 +37,7 @@ func TestRemovalThatLeavesNoHealthyMajorityIsRefused(t *testing.T) {
 
 func TestPromotedLearnerSurvivesAnImmediatePowerLoss(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
-	r.foundRealm(1)
+	r.bootstrapRealm(1)
 	learner := r.realm.AddNodes(1)[0]
 	learner.Start()
 	require.Empty(t, r.changeMembership(wire.OperationAdd, learner))
@@ -55,7 +55,7 @@ func TestPromotedLearnerSurvivesAnImmediatePowerLoss(t *testing.T) {
 
 func TestElectionDoesNotNeedARemovedNode(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
-	nodes := r.foundRealm(4)
+	nodes := r.bootstrapRealm(4)
 	survivors, removed, commitIndex := nodes[1:3], nodes[3], uint64(nodes[0].Status().CommitIndex)
 	// Only the removed node learns that its removal is committed.
 	r.realm.Intercept = func(_, to *simulation.Node, message wire.Message, _ func()) bool {
@@ -78,7 +78,7 @@ func TestAnyRemainingMajorityElectsAfterAnAcknowledgedRemoval(t *testing.T) {
 	for name, requesterIndex := range map[string]int{"through the leader": 0, "through the removed node": 3} {
 		t.Run(name, func(t *testing.T) {
 			r := newRealmTest(t, *simulation.FirstSeed)
-			nodes := r.foundRealm(4)
+			nodes := r.bootstrapRealm(4)
 			survivors := nodes[1:3]
 			for _, node := range survivors {
 				// The survivors know of the commit for more than one probe interval before it is on their disks.
@@ -111,7 +111,7 @@ func TestReportedMembershipChangeSurvivesPowerLossWithAnyMajority(t *testing.T) 
 		for _, report := range []string{"answer", "answer to a retry", "status"} {
 			t.Run(string(operation)+"/"+report, func(t *testing.T) {
 				r := newRealmTest(t, *simulation.FirstSeed)
-				nodes := r.foundRealm(4)
+				nodes := r.bootstrapRealm(4)
 				leader, member, survivors := nodes[0], nodes[3], nodes[1:3]
 				if operation != wire.OperationRemove {
 					member, survivors = r.realm.AddNodes(1)[0], nodes[1:]

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
@@ -12,7 +12,7 @@ import (
 func TestMajorityProgressesBesideAFaultyMinority(t *testing.T) {
 	simulation.RunSeeds(t, 200, func(t *testing.T, seed uint64) {
 		r := &randomRun{realmTest: newRealmTest(t, seed)}
-		r.members = r.foundRealm(simulation.DrawItem(r.Scheduler, 3, 4, 5, 5, 5, 5, 7))
+		r.members = r.bootstrapRealm(simulation.DrawItem(r.Scheduler, 3, 4, 5, 5, 5, 5, 7))
 		r.realm.Network.DrawConditions()
 		minority := simulation.DrawItems(r.Scheduler, (len(r.members)-1)/2, r.members[:len(r.members)/2+1])
 		// One node of a bare majority bridges the two sides.

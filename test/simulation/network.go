@@ -77,7 +77,8 @@ func (n *Network) countSentBytes(from, to string, byteCount int) {
 	if second := n.scheduler.Now().Truncate(time.Second); second != n.sentSince {
 		n.sentSince, n.sentBytes = second, 0
 	}
-	if n.sentBytes += byteCount; n.sentBytes > maxBytesPerSecond {
+	n.sentBytes += byteCount
+	if n.sentBytes > maxBytesPerSecond {
 		n.scheduler.Failf("over %d bytes were sent in one second, the last %d from %s to %s", maxBytesPerSecond, byteCount, from, to)
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/consensus/core"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // DefaultSyncLatency is the Node.SyncLatency of a healthy disk.
@@ -36,7 +36,7 @@ type Node struct {
 	BootCount int
 
 	realm *Realm
-	// isJoining is DataLost for the empty disk of a node that is no founder.
+	// isJoining is DataLost for the empty disk of a node that is not an initial member.
 	isJoining bool
 	// process is nil while the node is down.
 	process *process
@@ -73,7 +73,8 @@ func (n *Node) AfterFuture(future *core.Future, action func(error)) {
 	delay := 100 * time.Microsecond
 	var poll func()
 	poll = func() {
-		if delay += delay / 2; IsResolved(future) {
+		delay += delay / 2
+		if IsResolved(future) {
 			action(future.Err())
 		} else {
 			n.After(delay, poll)
@@ -107,7 +108,8 @@ func (n *Node) Start() {
 	config.FS = n.FS
 	started := &process{node: n, scheduler: n.realm.Scheduler, startedAt: n.realm.Scheduler.Now()}
 	var err error
-	if config.Machine, err = n.realm.NewMachine(n); err == nil {
+	config.Machine, err = n.realm.NewMachine(n)
+	if err == nil {
 		started.machine = config.Machine
 		started.core, started.disk, err = consensus.Load(config, rand.New(rand.NewPCG(random.Uint64(), random.Uint64())))
 	}
@@ -153,7 +155,8 @@ func (n *Node) CutPower() {
 // ArmPowerLoss cuts the power after operationCount further disk operations.
 func (n *Node) ArmPowerLoss(operationCount int) {
 	n.FS.SetHook(func(vfs.Operation, string) error {
-		if operationCount--; operationCount < 0 {
+		operationCount--
+		if operationCount < 0 {
 			return n.StartPowerLoss()
 		}
 		return nil
@@ -177,7 +180,8 @@ func (n *Node) ArmIOError(operation vfs.Operation, skipCount int) {
 		if current != operation {
 			return nil
 		}
-		if skipCount--; skipCount == -1 {
+		skipCount--
+		if skipCount == -1 {
 			n.Config.Logger.Info("fault: EIO", "operation", operation, "path", path)
 			return syscall.EIO
 		}

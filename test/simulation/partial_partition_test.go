@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
-	"github.com/kolvana/realmlog/internal/vfs"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
@@ -31,7 +31,7 @@ func (r *realmTest) retryLargeProposal(node *simulation.Node) {
 }
 
 func TestLeadershipMovesToTheFollowerThatReachesAllVoters(t *testing.T) {
-	r, a, b, c, d, e := foundFiveNodes(t)
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	term := a.Status().Term
 	r.cutLinks(a, d, e)
 	r.cutLinks(b, e)
@@ -43,7 +43,7 @@ func TestLeadershipMovesToTheFollowerThatReachesAllVoters(t *testing.T) {
 
 func TestTransfersBackOffIfNoNodeReachesAllVoters(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
-	nodes := r.foundRealm(4)
+	nodes := r.bootstrapRealm(4)
 	term := nodes[0].Status().Term
 	r.cutLinks(nodes[0], nodes[1])
 	r.cutLinks(nodes[2], nodes[3])
@@ -56,7 +56,7 @@ func TestTransfersBackOffIfNoNodeReachesAllVoters(t *testing.T) {
 
 func TestLeaderWithAFullDiskYieldsToUnconfirmedFollowers(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
-	nodes := r.foundRealm(3)
+	nodes := r.bootstrapRealm(3)
 	r.cutLinks(nodes[0], nodes[2])
 	r.commit(nodes[0])
 	nodes[1].Kill()
@@ -67,7 +67,7 @@ func TestLeaderWithAFullDiskYieldsToUnconfirmedFollowers(t *testing.T) {
 }
 
 func TestStalledFollowerDoesNotHideALeaderThatDropsLargeMessages(t *testing.T) {
-	r, a, b, c, d, e := foundFiveNodes(t)
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	b.SyncLatency = time.Hour
 	r.dropLargeMessages(a, d, e)
 	r.retryLargeProposal(c)
@@ -75,7 +75,7 @@ func TestStalledFollowerDoesNotHideALeaderThatDropsLargeMessages(t *testing.T) {
 
 func TestLostAcknowledgementDoesNotHideALeaderThatDropsLargeMessages(t *testing.T) {
 	const fullBatchBytes = 256 << 10
-	r, a, b, c, d, e := foundFiveNodes(t)
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	r.dropLargeMessages(a, b, c, d, e)
 	r.realm.Intercept = func(_, _ *simulation.Node, message wire.Message, _ func()) bool {
 		return message.Raft.GetType() == raftpb.MsgAppResp
@@ -88,7 +88,7 @@ func TestLostAcknowledgementDoesNotHideALeaderThatDropsLargeMessages(t *testing.
 }
 
 func TestLeaderThatCannotApplyTransfersLeadership(t *testing.T) {
-	r, a, b, _, _, _ := foundFiveNodes(t)
+	r, a, b, _, _, _ := bootstrapFiveNodes(t)
 	findMachine(a).isBlocked = true
 	r.dropLargeMessages(b, a)
 	r.commit(b)
@@ -107,7 +107,7 @@ func TestLongestLogThatCannotWinDoesNotBlockAnElection(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, a, b, c, d, e := foundFiveNodes(t)
+			r, a, b, c, d, e := bootstrapFiveNodes(t)
 			r.isolateGroup(d, e)
 			r.commit(a)
 			r.cutLinks(a, b, c)
@@ -126,7 +126,7 @@ func TestLongestLogThatCannotWinDoesNotBlockAnElection(t *testing.T) {
 }
 
 func TestCampaignDoesNotWaitForAFullDisk(t *testing.T) {
-	r, a, b, c, d, e := foundFiveNodes(t)
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	// B grants PreVotes but no vote, so the first campaigns fail.
 	b.RefuseWrites()
 	r.cutLinks(a, e)
@@ -141,7 +141,7 @@ func TestCampaignDoesNotWaitForAFullDisk(t *testing.T) {
 func TestCandidatesThatWaitForASlowDiskDoNotDeposeEachOther(t *testing.T) {
 	simulation.RunSeeds(t, 20, func(t *testing.T, seed uint64) {
 		r := newRealmTest(t, seed)
-		nodes := r.foundRealm(5)
+		nodes := r.bootstrapRealm(5)
 		simulation.CutPower(nodes...)
 		r.cutLinks(nodes[0], nodes[3:]...)
 		nodes[1].SyncLatency = 6 * time.Second
@@ -151,7 +151,7 @@ func TestCandidatesThatWaitForASlowDiskDoNotDeposeEachOther(t *testing.T) {
 }
 
 func TestFullDiskGrantsNoPreVote(t *testing.T) {
-	r, a, b, c, d, _ := foundFiveNodes(t)
+	r, a, b, c, d, _ := bootstrapFiveNodes(t)
 	term := a.Status().Term
 	c.RefuseWrites()
 	r.commit(a)
@@ -161,7 +161,7 @@ func TestFullDiskGrantsNoPreVote(t *testing.T) {
 }
 
 func TestNodeThatReachesBothSidesCampaignsFirst(t *testing.T) {
-	r, a, b, c, d, e := foundFiveNodes(t)
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	r.cutLinks(b, c)
 	r.cutLinks(c, d)
 	r.RunFor(10 * time.Second)

@@ -89,7 +89,8 @@ func (p *process) step(input func()) {
 
 func (p *process) startWrite() {
 	var record *wire.Record
-	if p.step(func() { record = p.core.TakeWrite() }); record != nil {
+	p.step(func() { record = p.core.TakeWrite() })
+	if record != nil {
 		p.after(p.node.SyncLatency/2, func() { p.writeRecord(record) })
 	}
 }
@@ -125,6 +126,7 @@ func (p *process) startTask() {
 		return
 	case core.TaskApply:
 		if len(task.Entries) > 0 {
+			p.disk.RecordApplied(task.RealmID, task.LastEntry)
 			p.retryWhileBlocked(func() error { return p.machine.Apply(task.Entries) }, p.finishTask)
 			return
 		}
@@ -149,6 +151,8 @@ func (p *process) finishTask() {
 func (p *process) retryWhileBlocked(operation func() error, next func()) {
 	if err := operation(); errors.Is(err, ErrWouldBlock) {
 		p.after(retryInterval, func() { p.retryWhileBlocked(operation, next) })
+	} else if errors.Is(err, core.ErrSuperseded) {
+		p.step(p.core.AbortApply)
 	} else if p.node.CheckError(err) {
 		next()
 	}

@@ -45,14 +45,15 @@ func runRandomFaults(t *testing.T, seed uint64, fillsDisksDuringRollbacks bool) 
 	r.members = r.realm.AddNodes(simulation.DrawItem(r.Scheduler, 1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 5, 7))
 	r.faults = &simulation.Faults{Realm: r.realm, FillsDisksDuringRollbacks: fillsDisksDuringRollbacks}
 
-	r.foundUnderFaults()
+	r.bootstrapUnderFaults()
 	r.faults.MaxLossCount = (len(r.members) - 1) / 2
-	if wrongClock := simulation.DrawItem(r.Scheduler, r.members...); len(r.members) >= 3 {
-		r.Repeat(3*time.Second, func() { wrongClock.ClockOffset = simulation.DrawItem(r.Scheduler, -year, 0, year) })
+	clocks := simulation.NewClockFaults(r.Scheduler, r.members)
+	if len(r.members) >= 3 {
+		r.Repeat(3*time.Second, clocks.Step)
 	}
 	stopLoad := r.Repeat(50*time.Millisecond, r.sendRequests)
 	for range 2 {
-		simulation.DrawItem(r.Scheduler, r.runAnyFaults, r.runRollbacks, r.replaceMember)()
+		simulation.DrawItem(r.Scheduler, r.runAnyFaults, r.runRollbacks, r.replaceMember, r.runOutages)()
 		if fillsDisksDuringRollbacks {
 			r.runRollbacks()
 		}
@@ -85,12 +86,12 @@ func (r *randomRun) runEpisode(maxDuration time.Duration, inject func()) {
 	r.stopOnViolation()
 }
 
-func (r *randomRun) foundUnderFaults() {
+func (r *randomRun) bootstrapUnderFaults() {
 	simulation.StartNodes(r.members...)
 	stop := r.Repeat(200*time.Millisecond, func() {
 		for _, node := range r.members {
 			if node.IsResponsive() && r.DrawBool(0.4) {
-				node.Step(func(c *core.Core) { c.Found(nil) })
+				node.Step(func(c *core.Core) { c.Bootstrap(nil) })
 			}
 		}
 	})
@@ -133,6 +134,15 @@ func (r *randomRun) runRollbacks() {
 	r.repairRealm()
 }
 
+func (r *randomRun) runOutages() {
+	for range 3 {
+		r.repairRealm()
+		r.faults.RunOutageWithDamage(r.members)
+	}
+	r.repairRealm()
+	r.waitUntilServing(r.faults.RunHarmlessOutage(r.members)...)
+}
+
 // replaceMember adds and promotes one node and removes another, through random nodes and during faults.
 func (r *randomRun) replaceMember() {
 	if len(r.realm.Nodes) == len(r.members) {
@@ -145,7 +155,8 @@ func (r *randomRun) replaceMember() {
 		if !node.IsResponsive() || !node.Status().Confirmed {
 			return
 		}
-		if stage = max(stage, findReplacementStage(node.Status().Members, added.Name, removed.Name)); stage < len(operations) {
+		stage = max(stage, findReplacementStage(node.Status().Members, added.Name, removed.Name))
+		if stage < len(operations) {
 			name := []string{added.Name, added.Name, removed.Name}[stage]
 			node.Step(func(c *core.Core) {
 				c.ChangeMembership(operations[stage], api.Member{Name: name, PeerAddress: name + ":1"})

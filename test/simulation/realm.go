@@ -10,10 +10,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // RaftDirectory is the consensus directory on every node's disk.
@@ -147,7 +147,7 @@ func (r *Realm) checkStatus(node *Node) {
 	if status.Damaged && !node.DataLost && !node.isJoining {
 		r.Scheduler.Failf("false damage flag: node %s is known damaged although it lost no data", node.Name)
 	}
-	node.process.wasUndamaged = node.process.wasUndamaged || status.Founded && !status.Damaged
+	node.process.wasUndamaged = node.process.wasUndamaged || status.Bootstrapped && !status.Damaged
 	if status.Leader == "" {
 		return
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/consensus/core"
-	"github.com/kolvana/realmlog/internal/storage/wal"
+	"github.com/kolvana/realmlog/internal/log/wal"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
@@ -47,11 +47,11 @@ func newRealmTest(t *testing.T, seed uint64) *realmTest {
 	return r
 }
 
-// foundRealm adds nodeCount nodes and returns them once they serve, the leader first.
-func (r *realmTest) foundRealm(nodeCount int) []*simulation.Node {
+// bootstrapRealm adds nodeCount nodes and returns them once they serve, the leader first.
+func (r *realmTest) bootstrapRealm(nodeCount int) []*simulation.Node {
 	nodes := r.realm.AddNodes(nodeCount)
 	simulation.StartNodes(nodes...)
-	require.NoError(r.t, r.awaitFuture(nodes[0], func(c *core.Core) *core.Future { return c.Found(nil) }))
+	require.NoError(r.t, r.awaitFuture(nodes[0], func(c *core.Core) *core.Future { return c.Bootstrap(nil) }))
 	r.waitUntilServing(nodes...)
 	r.RunFor(2 * time.Second)
 	leader := r.realm.FindLeader()

@@ -8,18 +8,18 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
-	"github.com/kolvana/realmlog/internal/vfs"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
 const gracePeriod = 5 * time.Second
 
-// foundFiveNodes returns a realm whose leader is a.
-func foundFiveNodes(t *testing.T) (r *realmTest, a, b, c, d, e *simulation.Node) {
+// bootstrapFiveNodes returns a realm whose leader is a.
+func bootstrapFiveNodes(t *testing.T) (r *realmTest, a, b, c, d, e *simulation.Node) {
 	r = newRealmTest(t, *simulation.FirstSeed)
-	nodes := r.foundRealm(5)
+	nodes := r.bootstrapRealm(5)
 	return r, nodes[0], nodes[1], nodes[2], nodes[3], nodes[4]
 }
 
@@ -30,7 +30,7 @@ func restartOnDisk(node *simulation.Node, fs *vfs.Memory) {
 }
 
 func TestRolledBackNodeDoesNotAcknowledgeADeposedLeader(t *testing.T) {
-	r, a, b, c, d, e := foundFiveNodes(t)
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	image := c.FS.Clone()
 	a.Pause()
 	b.Pause()
@@ -51,7 +51,7 @@ func TestRolledBackNodeDoesNotAcknowledgeADeposedLeader(t *testing.T) {
 }
 
 func TestVoteFromBeforeARollbackIsNotCounted(t *testing.T) {
-	r, a, b, c, d, e := foundFiveNodes(t)
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	image := c.FS.Clone()
 	a.Pause()
 	b.Pause()
@@ -124,7 +124,7 @@ func TestStaleMajorityDoesNotOutvoteAnIntactNodeAfterFullDisks(t *testing.T) {
 
 // requireIntactNodeWins calls injectFault while the only running node with the last entry cannot campaign.
 func requireIntactNodeWins(t *testing.T, injectFault func(r *realmTest, intact *simulation.Node, staleNodes ...*simulation.Node)) {
-	r, a, b, c, d, e := foundFiveNodes(t)
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	image := c.FS.Clone()
 	r.isolateGroup(d, e)
 	r.commit(a)
@@ -151,7 +151,7 @@ func TestTwoDamagedNodesAndALaggingOneElectNoLeader(t *testing.T) {
 		"empty": func(*vfs.Memory) *vfs.Memory { return vfs.NewMemory() }, "copied": (*vfs.Memory).Copy, "witnessed": (*vfs.Memory).Clone,
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, a, b, c, d, e := foundFiveNodes(t)
+			r, a, b, c, d, e := bootstrapFiveNodes(t)
 			imageOfB, imageOfC := b.FS.Clone(), c.FS.Clone()
 			r.isolateGroup(d, e)
 			r.commit(a)
@@ -178,8 +178,66 @@ func TestTwoDamagedNodesAndALaggingOneElectNoLeader(t *testing.T) {
 	}
 }
 
+// C announces two epochs that no peer stores, loses its disk and catches up in the first one. A delayed message then delivers the second.
+func TestEpochOfABootBeforeTheLastConfirmationIsNoDamage(t *testing.T) {
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
+	firstEpoch := c.Status().BootEpoch
+	var deliverLateMessage func()
+	restartUntilEpoch := func(epoch uint64) {
+		deliverLateMessage = nil
+		r.realm.Intercept = func(from, _ *simulation.Node, message wire.Message, deliver func()) bool {
+			hasEpoch := from == c && message.Epochs.Get(wire.NodeID(c.Name)) == epoch
+			if hasEpoch {
+				deliverLateMessage = deliver
+			}
+			return hasEpoch
+		}
+		c.Kill()
+		c.Start()
+		r.waitUntil(recoveryTimeout, "C announces its epoch", func() bool { return deliverLateMessage != nil })
+		r.realm.Intercept = nil
+	}
+	restartUntilEpoch(firstEpoch + 1)
+	// The peers receive the first epoch from the second boot, and their writes of it are lost.
+	for _, node := range []*simulation.Node{a, b, d, e} {
+		node.RefuseWrites()
+	}
+	restartUntilEpoch(firstEpoch + 2)
+	simulation.CutPower(a, b, c, d, e)
+	r.RunFor(time.Second)
+	restartOnDisk(c, vfs.NewMemory())
+	simulation.StartNodes(a, b, d, e)
+	r.waitUntilServing(a, b, c, d, e)
+	require.Equal(t, firstEpoch+1, c.Status().BootEpoch)
+
+	c.Kill()
+	deliverLateMessage()
+	r.waitUntil(recoveryTimeout, "A receives the second epoch", func() bool { return a.Status().Epochs[c.Name] == firstEpoch+2 })
+	c.Start()
+	r.waitUntilServing(a, b, c, d, e)
+}
+
+// D and E take part in the registration of C, and see no later write of it.
+func TestRollbackToTheDiskBeforeARegistrationIsDetected(t *testing.T) {
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
+	r.RunFor(gracePeriod)
+	c.Kill()
+	image := c.FS.Clone()
+	c.Start()
+	r.waitUntil(recoveryTimeout, "C registers its boot", func() bool { return c.Status().BootEpoch != 0 })
+	r.isolateGroup(d, e)
+	r.commit(a)
+	simulation.CutPower(a, b, c, d, e)
+
+	r.realm.Network.Heal()
+	restartOnDisk(c, image)
+	r.requireNoLeader(d, e)
+	require.True(t, c.Status().Damaged)
+	r.requireWholeHistory(a, c, d, e)
+}
+
 func TestThreeNodesResumeAfterPowerLossOnAllFive(t *testing.T) {
-	r, a, b, c, d, e := foundFiveNodes(t)
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	r.commit(a)
 	simulation.CutPower(a, b, c, d, e)
 	simulation.StartNodes(c, d, e)
@@ -188,7 +246,7 @@ func TestThreeNodesResumeAfterPowerLossOnAllFive(t *testing.T) {
 }
 
 func TestRestartNeedsNoGracePeriodOrElection(t *testing.T) {
-	r, a, b, c, d, e := foundFiveNodes(t)
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	term := a.Status().Term
 	e.Kill()
 	restartOnDisk(b, vfs.NewMemory())
@@ -206,7 +264,7 @@ func TestRestartNeedsNoGracePeriodOrElection(t *testing.T) {
 func TestRealmResumesAfterAllDirectoriesAreCopied(t *testing.T) {
 	for _, nodeCount := range []int{1, 3, 5} {
 		r := newRealmTest(t, *simulation.FirstSeed)
-		nodes := r.foundRealm(nodeCount)
+		nodes := r.bootstrapRealm(nodeCount)
 		r.commit(nodes[0])
 		for _, node := range nodes {
 			restartOnDisk(node, node.FS.Copy())
@@ -216,15 +274,15 @@ func TestRealmResumesAfterAllDirectoriesAreCopied(t *testing.T) {
 	}
 }
 
-func startFounding(c *core.Core) *core.Future { return c.Found(nil) }
+func startBootstrap(c *core.Core) *core.Future { return c.Bootstrap(nil) }
 
-func TestConcurrentFoundingHasOneWinner(t *testing.T) {
+func TestConcurrentBootstrapHasOneWinner(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
 	nodes := r.realm.AddNodes(5)
 	simulation.StartNodes(nodes...)
 	var futures []*core.Future
 	for _, node := range nodes[1:] {
-		futures = append(futures, startFuture(node, startFounding))
+		futures = append(futures, startFuture(node, startBootstrap))
 	}
 	codeCounts := map[api.Code]int{}
 	for _, future := range futures {
@@ -235,31 +293,31 @@ func TestConcurrentFoundingHasOneWinner(t *testing.T) {
 	r.waitUntilServing(nodes...)
 }
 
-func TestFoundingNeedsEveryMemberReachableEmptyAndEquallyConfigured(t *testing.T) {
+func TestBootstrapNeedsEveryMemberReachableEmptyAndEquallyConfigured(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
 	nodes := r.realm.AddNodes(3)
 	simulation.StartNodes(nodes[:2]...)
-	require.ErrorContains(t, r.awaitFuture(nodes[1], startFounding), `unavailable: node "site-3"`)
+	require.ErrorContains(t, r.awaitFuture(nodes[1], startBootstrap), `unavailable: node "site-3"`)
 
 	nodes[2].Config.Members = nodes[0].Config.Members[1:]
 	nodes[2].Start()
-	require.ErrorContains(t, r.awaitFuture(nodes[1], startFounding), `node "site-3" is configured with`)
+	require.ErrorContains(t, r.awaitFuture(nodes[1], startBootstrap), `node "site-3" is configured with`)
 
 	nodes[2].Kill()
 	nodes[2].Config.Members = nodes[0].Config.Members
 	nodes[2].Start()
-	require.NoError(t, r.awaitFuture(nodes[1], startFounding))
+	require.NoError(t, r.awaitFuture(nodes[1], startBootstrap))
 	r.waitUntilServing(nodes...)
 
 	restartOnDisk(nodes[0], vfs.NewMemory())
 	restartOnDisk(nodes[1], vfs.NewMemory())
-	require.ErrorContains(t, r.awaitFuture(nodes[0], startFounding), "already founded")
+	require.ErrorContains(t, r.awaitFuture(nodes[0], startBootstrap), "already founded")
 }
 
 func TestNodeOfAnotherRealmIDIsNeverMixedIn(t *testing.T) {
 	earlier := newRealmTest(t, *simulation.FirstSeed+1)
-	earlier.commit(earlier.foundRealm(5)[0])
-	r, a, b, c, d, e := foundFiveNodes(t)
+	earlier.commit(earlier.bootstrapRealm(5)[0])
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
 	newMachine := r.realm.NewMachine
 	r.realm.NewMachine = earlier.realm.NewMachine
 	restartOnDisk(e, earlier.realm.FindNode(e.Name).FS.Clone())
@@ -267,7 +325,7 @@ func TestNodeOfAnotherRealmIDIsNeverMixedIn(t *testing.T) {
 	restartOnDisk(d, vfs.NewMemory())
 	r.isolateGroup(d, e)
 	r.RunFor(3 * gracePeriod)
-	require.False(t, d.Status().Founded)
+	require.False(t, d.Status().Bootstrapped)
 
 	r.realm.Network.Heal()
 	r.RunFor(3 * gracePeriod)

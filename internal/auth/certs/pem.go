@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
 const (

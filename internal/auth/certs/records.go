@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
 // Record describes an issued certificate.

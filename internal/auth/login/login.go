@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"unicode"
 
 	textencoding "golang.org/x/text/encoding/unicode"
@@ -121,14 +122,20 @@ func loadTLSConfig(settings Settings) (*tls.Config, error) {
 }
 
 // newRevocationCheck returns a tls.Config.VerifyConnection that reads the list at path in each handshake.
+// An older list undoes no revocation that it has read.
 func newRevocationCheck(path string, ca *x509.Certificate) (func(tls.ConnectionState) error, error) {
-	if _, err := certs.ReadRevocations(path, ca); err != nil {
+	applied, err := certs.ReadRevocations(path, ca)
+	if err != nil {
 		return nil, fmt.Errorf("the CA's %s must be in the directory of its certificate: %w", certs.RevocationsFileName, err)
 	}
+	var mutex sync.Mutex
 	return func(state tls.ConnectionState) error {
 		revocations, err := certs.ReadRevocations(path, ca)
 		if err == nil {
-			err = revocations.CheckCertificate(state.PeerCertificates[0])
+			mutex.Lock()
+			applied = revocations.Merge(applied)
+			err = applied.CheckCertificate(state.PeerCertificates[0])
+			mutex.Unlock()
 		}
 		if err != nil {
 			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
@@ -186,11 +193,15 @@ type authorizingTransport struct {
 func (t authorizingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.Scheme == "https" {
 		request = request.Clone(request.Context())
-		if t.credentials.token != "" {
-			request.Header.Set("Authorization", "Bearer "+t.credentials.token)
-		} else if t.credentials.user != "" {
-			request.SetBasicAuth(t.credentials.user, t.credentials.password)
-		}
+		t.credentials.setAuthorization(request)
 	}
 	return t.Transport.RoundTrip(request)
+}
+
+func (c Credentials) setAuthorization(request *http.Request) {
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	} else if c.user != "" {
+		request.SetBasicAuth(c.user, c.password)
+	}
 }

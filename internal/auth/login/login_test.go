@@ -66,7 +66,11 @@ func TestTokenIsNotSentToARevokedNode(t *testing.T) {
 
 	records, err := issuer.List()
 	require.NoError(t, err)
+	olderList, err := os.ReadFile(certs.LocateRevocations(settings.CA))
+	require.NoError(t, err)
 	require.NoError(t, issuer.Revoke(records))
+	require.ErrorContains(t, sendRequest(), "is revoked")
+	require.NoError(t, os.WriteFile(certs.LocateRevocations(settings.CA), olderList, 0o600))
 	require.ErrorContains(t, sendRequest(), "is revoked")
 	require.EqualValues(t, 1, requestCount.Load())
 

@@ -40,7 +40,12 @@ func (w *Writer) Fill(ctx context.Context, history History) error {
 	sequenceName := fmt.Sprint(w.Ledger.namePrefix, w.sessionCount.Add(1))
 	var claimedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range max(min(windowEvents, history.EventCount)/batchEvents, 2) {
+	sessionCount := max(min(windowEvents, history.EventCount)/batchEvents, 2)
+	if w.workload.Corpus != nil {
+		// Concurrent appends would change the order of the rows.
+		sessionCount = 1
+	}
+	for range sessionCount {
 		session := w.newSession()
 		group.Go(func() error {
 			partIndexes := map[int]int{}
@@ -54,7 +59,7 @@ func (w *Writer) Fill(ctx context.Context, history History) error {
 				session.resetRequest()
 				clear(partIndexes)
 				for number := first; number < min(first+batchEvents, history.EventCount); number++ {
-					streamIndex := session.drawStreamIndex()
+					streamIndex := session.selectNextEvent()
 					if history.CoversStreams && number < int64(session.StreamCount) {
 						streamIndex = int(number)
 					}

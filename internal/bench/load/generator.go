@@ -3,12 +3,13 @@ package load
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/workload"
+	"github.com/kolvana/realmlog/internal/event/workload"
 )
 
 const (
@@ -16,6 +17,14 @@ const (
 	minPayloadBytes = 8
 	// sensorPayloadBytes is the typical size of the data of a sensor event.
 	sensorPayloadBytes = 251
+)
+
+// Values of Workload.Payload and Workload.IDs.
+const (
+	PayloadVaried  = "varied"
+	PayloadUniform = "uniform"
+	IDsUUIDv4      = "uuidv4"
+	IDsUUIDv7      = "uuidv7"
 )
 
 // Workload describes the generated events.
@@ -28,6 +37,15 @@ type Workload struct {
 	PayloadBytes int `json:"payload_bytes"`
 	// Incompressible replaces the readings with random bytes.
 	Incompressible bool `json:"incompressible"`
+	// Payload is PayloadUniform for readings of one type and shape. The default is PayloadVaried.
+	Payload string `json:"payload,omitempty"`
+	// IDs replaces the default event IDs: those of Corpus, 128 random bits for PayloadUniform, or else UUIDv7.
+	IDs string `json:"ids,omitempty"`
+	// Corpus, unless nil, supplies the events in its order and then repeats. It was read from CorpusName.
+	Corpus     *Corpus `json:"-"`
+	CorpusName string  `json:"corpus,omitempty"`
+	// SpreadsCorpus draws the streams as for generated events, instead of keeping those of Corpus.
+	SpreadsCorpus bool `json:"spread,omitempty"`
 }
 
 // Validate returns an error that names the first invalid field.
@@ -40,11 +58,26 @@ func (w Workload) Validate() error {
 		return fmt.Errorf("--skew %v must be 0, or above 1 and at most 10", w.Skew)
 	case w.PayloadBytes != 0 && (w.PayloadBytes < minPayloadBytes || w.PayloadBytes > api.MaxEventBytes):
 		return fmt.Errorf("--payload-bytes %d must be 0 or between %d and %d", w.PayloadBytes, minPayloadBytes, api.MaxEventBytes)
+	case w.Payload != "" && w.Payload != PayloadVaried && w.Payload != PayloadUniform:
+		return fmt.Errorf("--payload %q must be %s or %s", w.Payload, PayloadVaried, PayloadUniform)
+	case w.IDs != "" && w.IDs != IDsUUIDv4 && w.IDs != IDsUUIDv7:
+		return fmt.Errorf("--ids %q must be %s or %s", w.IDs, IDsUUIDv4, IDsUUIDv7)
+	case w.CorpusName != "" && (w.PayloadBytes != 0 || w.Incompressible || w.Payload != ""):
+		return errors.New("--corpus cannot be combined with --payload, --payload-bytes or --incompressible")
+	case w.SpreadsCorpus && w.CorpusName == "":
+		return errors.New("--spread requires --corpus")
 	}
 	return nil
 }
 
-func (w Workload) estimatePayloadBytes() int { return cmp.Or(w.PayloadBytes, sensorPayloadBytes) }
+func (w Workload) estimatePayloadBytes() int {
+	if w.Corpus != nil {
+		return max(w.Corpus.maxPayloadBytes, sensorPayloadBytes)
+	}
+	return cmp.Or(w.PayloadBytes, sensorPayloadBytes)
+}
+
+func (w Workload) keepsCorpusStreams() bool { return w.Corpus != nil && !w.SpreadsCorpus }
 
 // generator draws streams and events. It is not safe for concurrent use.
 type generator struct {
@@ -73,12 +106,28 @@ func (g *generator) drawStreamIndex() int {
 	return int(g.zipf.Uint64())
 }
 
-// generateEvent returns one JSON reading by default. Data of a given size is
-// binary: random bytes, or as many readings as fit, with the last one truncated.
-func (g *generator) generateEvent(streamIndex int, measuredAt time.Time) api.NewEvent {
-	if g.PayloadBytes == 0 && !g.Incompressible {
-		return workload.NewSensorEvent(g.random, streamIndex, measuredAt)
+// generateEvent returns one JSON event by default. The parameter recorded is nil without a corpus.
+func (g *generator) generateEvent(recorded *corpusRow, streamIndex int, measuredAt time.Time) (event api.NewEvent) {
+	switch {
+	case recorded != nil:
+		event = recorded.event
+	case g.PayloadBytes != 0 || g.Incompressible:
+		event = g.generateBinaryEvent(streamIndex, measuredAt)
+	case g.Payload == PayloadUniform:
+		event = workload.NewSensorEvent(g.random, streamIndex, measuredAt)
+	default:
+		event = workload.NewVariedEvent(g.random, streamIndex, measuredAt)
 	}
+	if g.IDs == IDsUUIDv4 {
+		event.ID = workload.NewUUID(g.random, 4, measuredAt)
+	} else if g.IDs == IDsUUIDv7 || event.ID == "" {
+		event.ID = workload.NewUUID(g.random, 7, measuredAt)
+	}
+	return event
+}
+
+// generateBinaryEvent returns random bytes, or as many readings as fit, with the last one truncated.
+func (g *generator) generateBinaryEvent(streamIndex int, measuredAt time.Time) api.NewEvent {
 	size := g.estimatePayloadBytes()
 	data := make([]byte, 0, size+2*sensorPayloadBytes)
 	for len(data) < size {

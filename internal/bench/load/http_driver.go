@@ -48,6 +48,7 @@ type httpEvent struct {
 	ID         string         `json:"id"`
 	Type       string         `json:"type"`
 	Data       jsontext.Value `json:"data,omitzero"`
+	Metadata   jsontext.Value `json:"metadata,omitzero"`
 	BinaryData []byte         `json:"data_base64,omitzero"`
 	Stream     string         `json:"stream,omitzero"`
 	Version    api.Version    `json:"version,omitzero"`
@@ -58,6 +59,9 @@ type httpEvent struct {
 
 func (e *httpEvent) convertToEvent() api.Event {
 	content := api.NewEvent{ID: e.ID, Type: e.Type, Data: e.Data}
+	if e.Metadata.Kind() != 'n' {
+		content.Metadata = e.Metadata
+	}
 	if e.BinaryData != nil {
 		content.Data, content.Binary = e.BinaryData, true
 	}
@@ -86,7 +90,7 @@ func (d *HTTPDriver) Append(ctx context.Context, appends ...api.StreamAppend) ([
 	for index, part := range appends {
 		parts[index] = httpStreamAppend{Stream: part.Stream, ExpectedVersion: cmp.Or(expectedVersionNames[part.ExpectedVersion], any(part.ExpectedVersion))}
 		for _, event := range part.Events {
-			encoded := httpEvent{ID: event.ID, Type: event.Type, Data: event.Data}
+			encoded := httpEvent{ID: event.ID, Type: event.Type, Data: event.Data, Metadata: event.Metadata}
 			if event.Binary {
 				encoded.Data, encoded.BinaryData = nil, event.Data
 			}

@@ -13,7 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/workload"
+	"github.com/kolvana/realmlog/internal/event/workload"
 )
 
 // digest identifies a set of events by their count and the sum of their hashes.
@@ -27,10 +27,10 @@ func (d *digest) add(other digest) {
 }
 
 func computeEventDigest(streamIndex int, version api.Version, position api.Position, event *api.NewEvent) digest {
-	var fields [48]byte
+	var fields [56]byte
 	for index, value := range [...]uint64{
 		uint64(streamIndex), uint64(version), uint64(position),
-		xxh3.HashString(event.ID), xxh3.HashString(event.Type), xxh3.Hash(event.Data),
+		xxh3.HashString(event.ID), xxh3.HashString(event.Type), xxh3.Hash(event.Data), xxh3.Hash(event.Metadata),
 	} {
 		binary.LittleEndian.PutUint64(fields[8*index:], value)
 	}
@@ -39,7 +39,7 @@ func computeEventDigest(streamIndex int, version api.Version, position api.Posit
 
 // Ledger records the acknowledged events of a set of streams in constant memory per stream.
 //
-// Each event's hash covers its position, stream, version, ID, type and data, and
+// Each event's hash covers its position, stream, version, ID, type and payloads, and
 // a stream keeps only the count and the sum of its hashes. A sum does not depend
 // on the order in which acknowledgements arrive, yet a lost, repeated, moved or
 // changed event alters it. Methods are safe for concurrent use.

@@ -101,7 +101,7 @@ func TestFillAppendsTheRequestedEventsToEveryStream(t *testing.T) {
 
 func TestSeedDeterminesTheEventsOfAFill(t *testing.T) {
 	listEventIDs := func(seed uint64) (ids []string) {
-		driver, _ := fillMemoryDriver(t, load.Workload{Seed: seed, StreamCount: 20, Skew: 1.1})
+		driver, _ := fillMemoryDriver(t, load.Workload{Seed: seed, StreamCount: 20, Skew: 1.1, IDs: load.IDsUUIDv4})
 		for _, event := range driver.events {
 			ids = append(ids, event.Stream+event.ID)
 		}

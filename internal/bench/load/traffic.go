@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ func (t *Traffic) scheduleAppend(dueAt time.Time) scheduledAppend {
 type scheduledAppend struct {
 	dueAt time.Time
 	phase *Phase
+	// driver is set in an open loop, whose few senders must use all drivers in turn.
+	driver Driver
 }
 
 func (w *Writer) newTraffic(abort context.CancelCauseFunc) *Traffic {
@@ -95,7 +98,7 @@ func (w *Writer) StartOpenLoop(ctx context.Context, abort context.CancelCauseFun
 }
 
 func (t *Traffic) dispatchAppends(ctx context.Context, interval time.Duration, spareSenderCount int) error {
-	dueAt := time.Now()
+	dueAt, driverIndex := time.Now(), rand.IntN(len(t.writer.drivers))
 	ticker, err := newPreciseTicker(interval)
 	if err != nil {
 		return err
@@ -108,6 +111,8 @@ func (t *Traffic) dispatchAppends(ctx context.Context, interval time.Duration, s
 		t.recordDispatchLag(now.Sub(dueAt))
 		for ; !dueAt.After(now) && !t.isStoppedBefore(dueAt); dueAt = dueAt.Add(interval) {
 			next := t.scheduleAppend(dueAt)
+			driverIndex = (driverIndex + 1) % len(t.writer.drivers)
+			next.driver = t.writer.drivers[driverIndex]
 			select {
 			case idleSenders <- next:
 				continue
@@ -148,6 +153,7 @@ func (t *Traffic) startSender(ctx context.Context, first scheduledAppend, later 
 		defer cancel()
 		session := t.writer.newSession()
 		for next, isOpen := first, true; isOpen; next, isOpen = <-later {
+			session.driver = next.driver
 			latency, isAcknowledged := t.sendAppend(ctx, session, next)
 			t.Completions.Record(latency, isAcknowledged)
 			if isAcknowledged {

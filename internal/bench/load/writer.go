@@ -10,7 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 )
 
 const (
@@ -31,11 +31,23 @@ type Writer struct {
 	workload     Workload
 	drivers      []Driver
 	sessionCount atomic.Uint64
+	usedRowCount atomic.Int64
 }
 
 // NewWriter returns a writer to new streams, named as by NewLedger, that spreads its appends over drivers.
 func NewWriter(realm, scope string, description Workload, drivers ...Driver) *Writer {
+	if description.keepsCorpusStreams() {
+		description.StreamCount = description.Corpus.streamCount
+	}
 	return &Writer{Ledger: NewLedger(realm, scope, description.StreamCount), workload: description, drivers: drivers}
+}
+
+// WrapDrivers replaces each driver by its result of wrap. No append may be in progress.
+func (w *Writer) WrapDrivers(wrap func(Driver) Driver) {
+	w.drivers = slices.Clone(w.drivers)
+	for index, driver := range w.drivers {
+		w.drivers[index] = wrap(driver)
+	}
 }
 
 // session is the state of one goroutine that appends.
@@ -46,6 +58,8 @@ type session struct {
 	// appends is the request in progress, and streamIndexes is parallel to it.
 	appends       []api.StreamAppend
 	streamIndexes []int
+	// recorded is the row that selectNextEvent took last.
+	recorded *corpusRow
 }
 
 func (w *Writer) newSession() *session {
@@ -68,12 +82,12 @@ func (s *session) addStream(streamIndex int, expectedVersion api.Version) int {
 
 func (s *session) addEvent(partIndex int, measuredAt time.Time) {
 	part := &s.appends[partIndex]
-	part.Events = append(part.Events, s.generateEvent(s.streamIndexes[partIndex], measuredAt))
+	part.Events = append(part.Events, s.generateEvent(s.recorded, s.streamIndexes[partIndex], measuredAt))
 }
 
 // appendEvent appends one event. A refusal for lack of availability or capacity is not an error.
 func (s *session) appendEvent(ctx context.Context, measuredAt time.Time) (refusal *api.Error, err error) {
-	streamIndex, expectedVersion := s.drawStreamIndex(), api.AnyVersion
+	streamIndex, expectedVersion := s.selectNextEvent(), api.AnyVersion
 	if !s.writer.Unconditional {
 		streamIndex = s.lockIdleStream(streamIndex)
 		record := &s.writer.Ledger.streams[streamIndex]
@@ -92,7 +106,9 @@ func (s *session) lockIdleStream(streamIndex int) int {
 		if streams[streamIndex].writer.TryLock() {
 			return streamIndex
 		}
-		streamIndex = s.random.IntN(len(streams))
+		if !s.keepsCorpusStreams() {
+			streamIndex = s.random.IntN(len(streams))
+		}
 	}
 	streams[streamIndex].writer.Lock()
 	return streamIndex

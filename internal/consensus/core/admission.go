@@ -1,9 +1,13 @@
 package core
 
 import (
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/memory"
+	"github.com/kolvana/realmlog/internal/event"
 )
 
 const (
@@ -22,6 +26,24 @@ const (
 // errOverloaded is constant and short, because refusals must be cheap under overload.
 var errOverloaded = api.Errorf(api.CodeOverloaded, "the node has too many appends in progress; retry later")
 
+var errAbandoned = api.Errorf(api.CodeUnavailable, "the timeout of the append passed while it waited for earlier ones")
+
+// RankedProposal is a Proposal that tells an overloaded node how much it matters.
+// Any other Proposal has event.PriorityNormal, and is never abandoned.
+type RankedProposal interface {
+	Proposal
+	Priority() event.Priority
+	// IsAbandoned reports whether nobody waits for the outcome any more. It must not block.
+	IsAbandoned() bool
+}
+
+func readPriority(proposal Proposal) event.Priority {
+	if ranked, isRanked := proposal.(RankedProposal); isRanked {
+		return ranked.Priority()
+	}
+	return event.PriorityNormal
+}
+
 // admission lowers the limit of unresolved proposals while the realm is overloaded.
 //
 // The fixed limits let a node absorb a burst, a slow sync or an election. Under
@@ -30,10 +52,14 @@ var errOverloaded = api.Errorf(api.CodeOverloaded, "the node has too many append
 // the limit becomes what the realm commits within that target (Little's law). It is
 // removed after an interval without a refusal. The target is maxQueueDelay above
 // twice the latency with a short queue, so a slow disk or network is not overload.
+//
+// The lowered limit applies to event.PriorityNormal only. Each higher priority may exceed the fixed limits by a further quarter.
 type admission struct {
 	// maxCount is 0 if only the fixed limits apply. It never applies to a short queue.
 	maxCount    int
 	baseLatency time.Duration
+	// lastLatency is the minLatency of the previous interval.
+	lastLatency time.Duration
 	wasSlow     bool
 	interval    commitInterval
 }
@@ -45,11 +71,10 @@ type commitInterval struct {
 	hadLongQueue, hadRefusal bool
 }
 
-// CheckAdmission returns the refusal for overload that a proposal would get now, or nil. The caller must not modify it.
-func (c *Core) CheckAdmission() *api.Error {
-	p := &c.proposals
-	exceedsTarget := p.admission.maxCount > 0 && p.admittedCount >= p.admission.maxCount && isLongQueue(p.admittedCount, p.admittedBytes)
-	if !exceedsTarget && p.admittedCount < maxAdmittedCount && p.admittedBytes < maxAdmittedBytes {
+func (p *proposalQueue) checkAdmission(priority event.Priority) *api.Error {
+	quarterCount := 4 + int(priority)
+	exceedsTarget := priority == event.PriorityNormal && p.admission.maxCount > 0 && p.admittedCount >= p.admission.maxCount && isLongQueue(p.admittedCount, p.admittedBytes)
+	if !exceedsTarget && p.admittedCount < maxAdmittedCount/4*quarterCount && p.admittedBytes < int(p.config.Memory[memory.Proposals])/4*quarterCount {
 		return nil
 	}
 	p.admission.interval.hadRefusal = true
@@ -61,15 +86,15 @@ func isLongQueue(count, byteCount int) bool {
 }
 
 // recordCommit is called after the release of committed.
-func (p *proposals) recordCommit(committed *batch, now time.Duration) {
-	interval, latency := &p.admission.interval, now-committed.arrivedAt
+func (p *proposalQueue) recordCommit(committed *batch) {
+	interval, latency := &p.admission.interval, p.now-committed.arrivedAt
 	if interval.proposalCount == 0 || latency < interval.minLatency {
 		interval.minLatency = latency
 	}
 	interval.proposalCount += len(committed.proposals)
 	interval.hadLongQueue = interval.hadLongQueue || isLongQueue(p.admittedCount, p.admittedBytes)
-	if now-interval.startedAt >= max(admissionInterval, p.admission.computeTarget()) {
-		p.admission.finishInterval(now)
+	if p.now-interval.startedAt >= max(admissionInterval, p.admission.computeTarget()) {
+		p.admission.finishInterval(p.now)
 	}
 }
 
@@ -85,14 +110,46 @@ func (a *admission) finishInterval(now time.Duration) {
 	isSlow := ended.minLatency > a.computeTarget()
 	isOverloaded := isSlow && a.wasSlow || a.maxCount > 0 && ended.hadRefusal
 	a.maxCount, a.wasSlow, a.interval = 0, isSlow, commitInterval{startedAt: now}
+	a.lastLatency = ended.minLatency
 	if isOverloaded {
 		a.maxCount = 1 + int(time.Duration(ended.proposalCount)*a.computeTarget()/(now-ended.startedAt))
 	}
 }
 
 // resetIfIdle removes the limit of an overload that ended without further proposals.
-func (p *proposals) resetIfIdle(now time.Duration) {
-	if a := &p.admission; p.admittedCount == 0 && now-a.interval.startedAt > 2*max(admissionInterval, a.computeTarget()) {
+func (p *proposalQueue) resetIfIdle() {
+	if a := &p.admission; p.admittedCount == 0 && p.now-a.interval.startedAt > 2*max(admissionInterval, a.computeTarget(), a.lastLatency) {
 		a.maxCount, a.wasSlow = 0, false
+	}
+}
+
+// isStalled reports whether the oldest batch in flight is overdue. Further proposals then
+// wait on this node, where control commands can overtake them and abandoned ones can be dropped.
+func (p *proposalQueue) isStalled() bool {
+	return len(p.inFlight) > 0 && p.now-p.inFlight[0].sentAt > max(admissionInterval, p.admission.computeTarget())
+}
+
+// dropAbandoned refuses the abandoned proposals of the next batch, if that has waited for maxQueueDelay.
+func (p *proposalQueue) dropAbandoned() {
+	for len(p.waiting) > 0 && p.now-p.waiting[0].arrivedAt >= maxQueueDelay {
+		next, dropped := p.waiting[0], new(batch)
+		next.proposals = slices.DeleteFunc(next.proposals, func(proposal Proposal) bool {
+			ranked, isRanked := proposal.(RankedProposal)
+			if !isRanked || !ranked.IsAbandoned() {
+				return false
+			}
+			dropped.proposals = append(dropped.proposals, proposal)
+			dropped.byteCount += len(proposal.Command()) + binary.MaxVarintLen32
+			return true
+		})
+		if len(dropped.proposals) > 0 {
+			next.byteCount -= dropped.byteCount
+			p.waitingBytes -= dropped.byteCount
+			p.failBatch(dropped, new(*errAbandoned))
+		}
+		if len(next.proposals) > 0 {
+			return
+		}
+		p.waiting = slices.Delete(p.waiting, 0, 1)
 	}
 }

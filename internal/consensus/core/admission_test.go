@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/internal/event"
 )
 
 // modelRealm commits proposals in order, capacity per millisecond, and none before minLatency.
 type modelRealm struct {
-	Core
+	proposalQueue
 	capacity, credit int
 	minLatency       time.Duration
 	queue            []*batch
@@ -23,11 +25,12 @@ type loadSummary struct {
 
 // offerLoad proposes rate commands in each millisecond of duration.
 func (r *modelRealm) offerLoad(rate int, duration time.Duration) (summary loadSummary) {
-	p := &r.proposals
+	p := &r.proposalQueue
 	for end := r.now + duration; r.now < end; r.now += time.Millisecond {
 		for range rate {
-			if p.resetIfIdle(r.now); r.CheckAdmission() == nil {
-				r.enqueueProposal(nil, 300)
+			p.resetIfIdle()
+			if r.checkAdmission(event.PriorityNormal) == nil {
+				r.enqueue(nil, 300, event.PriorityNormal)
 			} else {
 				summary.refusedCount++
 			}
@@ -36,7 +39,7 @@ func (r *modelRealm) offerLoad(rate int, duration time.Duration) (summary loadSu
 		for r.credit = min(r.credit, 0) + r.capacity; r.credit > 0 && len(r.queue) > 0 && r.now-r.queue[0].arrivedAt >= r.minLatency; {
 			oldest := r.queue[0]
 			p.release(oldest)
-			p.recordCommit(oldest, r.now)
+			p.recordCommit(oldest)
 			r.queue, r.credit = slices.Delete(r.queue, 0, 1), r.credit-len(oldest.proposals)
 			summary.committedCount, summary.maxLatency = summary.committedCount+len(oldest.proposals), max(summary.maxLatency, r.now-oldest.arrivedAt)
 		}
@@ -45,7 +48,7 @@ func (r *modelRealm) offerLoad(rate int, duration time.Duration) (summary loadSu
 }
 
 func startModelRealm(minLatency time.Duration) *modelRealm {
-	r := &modelRealm{capacity: 50, minLatency: minLatency}
+	r := &modelRealm{proposalQueue: proposalQueue{environment: &environment{config: Config{}.withDefaults()}}, capacity: 50, minLatency: minLatency}
 	r.offerLoad(1, time.Second)
 	return r
 }
@@ -94,4 +97,14 @@ func TestOverloadOfAVerySlowDiskIsRefusedBeforeAppendsTimeOutInTheQueue(t *testi
 	summary := r.offerLoad(2, time.Minute)
 	require.InEpsilon(t, 60_000, summary.committedCount, 0.01)
 	require.Less(t, summary.maxLatency, queueTimeout)
+}
+
+func TestEachPriorityIsAdmittedAfterLowerOnesHaveFilledTheQueue(t *testing.T) {
+	queue := proposalQueue{environment: &environment{config: Config{}.withDefaults()}}
+	for priority := range event.PriorityControl + 1 {
+		require.Nil(t, queue.checkAdmission(priority))
+		for queue.checkAdmission(priority) == nil {
+			queue.enqueue(nil, 300, priority)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/google/uuid"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kolvana/realmlog/internal/consensus/wire"
@@ -39,6 +40,11 @@ type Task struct {
 	Kind     TaskKind
 	Entries  []Entry
 	Manifest []byte
+	// ConfirmsBoot means that the node starts to serve once this task has finished.
+	ConfirmsBoot bool
+	// LastEntry is the last Raft entry of a TaskApply, in the realm RealmID.
+	LastEntry wire.EntryID
+	RealmID   uuid.UUID
 }
 
 // applier schedules the state machine's work, one task at a time.
@@ -59,16 +65,17 @@ type applier struct {
 
 	// install is the snapshot that must be installed before any further entry is applied.
 	install *wire.Checkpoint
-	// runningInstall is that of the running TaskInstall.
+	// runningInstall is that of the running or last TaskInstall.
 	runningInstall *wire.Checkpoint
-	// machineLost means that the state machine is behind this node's own checkpoint.
-	machineLost bool
+	// hasDiverged means that the leader lacks a committed entry. See reportDivergence.
+	hasDiverged bool
 }
 
 // startApplier positions the applier at the log's checkpoint.
 func (c *Core) startApplier(machineLost bool) {
-	if machineLost {
-		c.applier.install, c.applier.machineLost = new(c.log.checkpoint), true
+	if machineLost || c.config.IsInstallIncomplete {
+		c.applier.install, c.recovery.machineLost = new(c.log.checkpoint), machineLost
+		c.applier.runningInstall = c.applier.install
 	} else {
 		c.applier.appliedIndex = c.log.checkpoint.Index
 	}
@@ -80,6 +87,9 @@ func (c *Core) selectTask() TaskKind {
 		return TaskNone
 	case a.checkpointPhase == checkpointRecorded:
 		return TaskCheckpointRecorded
+	case a.install != nil && a.runningInstall == nil && a.appliedIndex < c.log.scannedIndex && c.log.scannedIndex <= a.install.Index:
+		// The first install of a boot follows the committed entries, so that it notices if it lacks their effects.
+		return TaskApply
 	case a.install != nil && a.checkpointPhase == checkpointIdle:
 		return TaskInstall
 	case a.install != nil:
@@ -96,7 +106,7 @@ func (c *Core) selectTask() TaskKind {
 // state machine costs more than applying one. It needs no timer: the log has an
 // uncommitted entry, whose commit causes another step.
 func (c *Core) canDeferApply() bool {
-	isAwaited := c.isLeader() || !c.canServe() || c.proposals.admittedCount > 0 || len(c.reads.groups) > 0
+	isAwaited := c.isLeader() || !c.canServe() || !c.proposals.isEmpty() || len(c.reads.groups) > 0
 	return !isAwaited && c.log.scannedIndex < c.log.lastIndex() && c.now-c.applier.startedAt < applyInterval &&
 		c.log.countBytes(c.applier.appliedIndex, c.log.scannedIndex) < maxApplyBytes/2
 }
@@ -110,6 +120,8 @@ func (c *Core) TakeTask() Task {
 		return task
 	case TaskApply:
 		task.Entries = c.takeEntries()
+		task.ConfirmsBoot = c.hasTakenConfirmation()
+		task.LastEntry, task.RealmID = wire.EntryID{Term: c.log.termAt(a.takenIndex), Index: a.takenIndex}, c.state.RealmID
 	case TaskCheckpoint:
 		c.startCheckpoint()
 	case TaskCheckpointRecorded:
@@ -119,6 +131,10 @@ func (c *Core) TakeTask() Task {
 	}
 	a.running, a.startedAt = task.Kind, c.now
 	return task
+}
+
+func (c *Core) hasTakenConfirmation() bool {
+	return c.applier.confirmsNonce == c.recovery.nonce && !c.recovery.confirmed
 }
 
 // isTaskStalled reports whether the running task has outlasted the requests that wait for it, as during the repair of a block.
@@ -134,20 +150,25 @@ func (c *Core) FinishTask() {
 	switch finished {
 	case TaskApply:
 		a.appliedIndex = a.takenIndex
-		if a.confirmsNonce == c.recovery.nonce && !c.recovery.confirmed {
+		if c.hasTakenConfirmation() {
+			c.keepUnreadableTail()
 			c.confirmBoot()
 		}
 	case TaskInstall:
 		c.finishInstall(*a.runningInstall)
 	}
-	c.completeReads()
+	c.reportDivergence()
+	c.reads.complete(c.applier.appliedIndex)
 }
 
 func (c *Core) takeEntries() (entries []Entry) {
 	a := &c.applier
 	for a.takenIndex = a.appliedIndex; a.takenIndex < c.log.scannedIndex && c.log.countBytes(a.appliedIndex, a.takenIndex) < maxApplyBytes; a.takenIndex++ {
 		stored := c.log.entryAt(a.takenIndex + 1)
-		c.requeueLost(func(sent *batch) bool { return sent.term < stored.GetTerm() })
+		c.proposals.requeueLost(func(sent *batch) bool { return sent.term < stored.GetTerm() })
+		if stored.GetType() == raftpb.EntryConfChange {
+			entries = c.appendFormatEntry(entries, stored)
+		}
 		if stored.GetType() != raftpb.EntryNormal || len(stored.GetData()) == 0 {
 			continue
 		}
@@ -157,9 +178,9 @@ func (c *Core) takeEntries() (entries []Entry) {
 			break
 		}
 		claimed := c.claimProposals(payload)
-		if len(payload.Commands) > 0 || stored.GetIndex() == foundingEntryIndex {
+		if len(payload.Commands) > 0 || stored.GetIndex() == bootstrapEntryIndex {
 			entries = append(entries, Entry{
-				Index: RaftIndex(stored.GetIndex()), Time: payload.Time, RealmID: c.formatRealmID(),
+				Index: RaftIndex(stored.GetIndex()), Time: payload.Time, RealmID: c.formatRealmID(), Format: payload.Format,
 				Commands: payload.Commands, Proposals: claimed,
 			})
 		}

@@ -3,7 +3,6 @@ package core
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kolvana/realmlog/internal/consensus/wire"
@@ -38,7 +37,7 @@ func (c *Core) isCheckpointDue() bool {
 	if a.checkpointPhase != checkpointIdle || a.appliedIndex <= last || c.now < a.checkpointRetry {
 		return false
 	}
-	return a.appliedIndex-last >= uint64(c.config.CheckpointEntries) ||
+	return a.appliedIndex-last >= uint64(c.config.CheckpointEntries) || c.config.Deleter != nil && c.config.Deleter.NeedsCheckpoint() ||
 		c.log.countBytes(last, a.appliedIndex) >= c.config.CheckpointBytes || c.now-a.lastCheckpoint >= checkpointInterval
 }
 
@@ -47,7 +46,7 @@ func (c *Core) startCheckpoint() {
 	a.checkpointPhase = checkpointSyncing
 	a.checkpoint = wire.Checkpoint{
 		Index: a.appliedIndex, Term: c.log.termAt(a.appliedIndex),
-		Membership: c.findMembershipAt(a.appliedIndex), TimeMicros: c.log.findLastTime(),
+		Membership: c.log.findMembershipAt(a.appliedIndex), TimeMicros: c.log.findLastTime(), TimeGap: c.log.findLastGap(),
 	}
 }
 
@@ -79,7 +78,8 @@ func (c *Core) compactLog() {
 	}
 	isWithin := func(index uint64, checkpointCount float64) bool {
 		return float64(c.log.countBytes(index, last)) <= checkpointCount*float64(c.config.CheckpointBytes) &&
-			float64(last-index) <= checkpointCount*float64(c.config.CheckpointEntries)
+			float64(last-index) <= checkpointCount*float64(c.config.CheckpointEntries) &&
+			c.log.countBytes(index, c.log.hardState.Commit) <= c.computeMaxCommittedBytes()
 	}
 	target := last
 	if c.now-c.applier.lastCheckpoint < compactionDelay {
@@ -89,7 +89,7 @@ func (c *Core) compactLog() {
 	}
 	if c.isLeader() {
 		c.visitFollowers(func(follower *peer, progress tracker.Progress) {
-			if !c.isReachable(follower.name) {
+			if !c.peers.isReachable(follower.name) {
 				return
 			}
 			for _, needed := range []uint64{progress.Next - 1, progress.Match, follower.answer.InstallIndex, follower.offeredIndex} {
@@ -100,18 +100,4 @@ func (c *Core) compactLog() {
 		})
 	}
 	c.log.compact(target)
-}
-
-// findMembershipAt returns the membership after the entry index, which is at least that of the checkpoint.
-func (c *Core) findMembershipAt(index uint64) wire.Membership {
-	if c.log.membership.Index <= index {
-		return c.log.membership
-	}
-	for ; index > c.log.checkpoint.Index; index-- {
-		if entry := c.log.entryAt(index); entry.GetType() == raftpb.EntryConfChange {
-			_, membership, _ := decodeMembershipChange(entry) // scanCommitted has decoded it before.
-			return membership
-		}
-	}
-	return c.log.checkpoint.Membership
 }

@@ -3,35 +3,51 @@ package core
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/memory"
+	"github.com/kolvana/realmlog/internal/consensus/realmclock"
+	"github.com/kolvana/realmlog/internal/format"
 )
-
-// DefaultCheckpointBytes is the default of Config.CheckpointBytes, which also bounds the entries in memory.
-const DefaultCheckpointBytes = 64 << 20
 
 // Config configures a Core. A zero duration or threshold selects its default.
 type Config struct {
 	Node string
-	// Members is the membership to found, and how an empty node finds its peers.
+	// Members is the membership to bootstrap, and how an empty node finds its peers.
 	Members []api.Member
 	// Random must differ between boots: it yields the boot nonce and realm IDs.
 	Random *rand.Rand
 	Logger *slog.Logger
+	// Formats are the versions that the node announces; the zero value selects format.Supported.
+	Formats format.Range
 
-	// GracePeriod is the silence after which recovery stops waiting for a peer.
+	// GracePeriod is the idle time after which recovery stops waiting for a peer.
 	GracePeriod time.Duration
+	// ClockStepDelay is how long a step of the system clocks must last if no linked realm confirms it.
+	ClockStepDelay time.Duration
+	// HasLinks means that the node dials or accepts other realms, whose clocks can confirm the time after a restart.
+	HasLinks bool
 	// A checkpoint is due after CheckpointBytes or CheckpointEntries have been applied.
 	CheckpointBytes   int64
 	CheckpointEntries int
+	// Memory bounds the proposals and the log, and has the default of CheckpointBytes. The default is that of unlimited memory.
+	Memory memory.Budget
+	// Deleter is nil for a state machine that deletes nothing.
+	Deleter Deleter
+	// IsInstallIncomplete means that the state machine is in its initial state after ErrInstallIncomplete.
+	IsInstallIncomplete bool
 }
 
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.Formats = cmp.Or(c.Formats, format.Supported())
 	c.GracePeriod = cmp.Or(c.GracePeriod, 5*time.Second)
-	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, DefaultCheckpointBytes)
+	c.ClockStepDelay = cmp.Or(c.ClockStepDelay, realmclock.DefaultStepDelay)
+	c.Memory = cmp.Or(c.Memory, memory.DivideMemory(math.MaxInt64, false))
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, c.Memory[memory.RaftCheckpoint])
 	c.CheckpointEntries = cmp.Or(c.CheckpointEntries, 20_000)
 	return c
 }
@@ -48,20 +64,16 @@ const (
 	fullBatchBytes = 256 << 10
 	// maxPartialBatchCount is the count of batches in flight from which a follower forwards only full ones.
 	maxPartialBatchCount = 8
-	// maxAdmittedCount and maxAdmittedBytes bound the unresolved proposals of one node.
+	// maxAdmittedCount and memory.Proposals bound the unresolved proposals of one node.
 	maxAdmittedCount = 1 << 14
-	maxAdmittedBytes = 48 << 20
-	// maxBacklogBytes bounds the unsynced entries, the unapplied entries and the forwarded batches.
-	maxBacklogBytes = 64 << 20
-	// maxInflightBytes and maxInflightMessages bound what one follower has not acknowledged.
-	maxInflightBytes    = 16 << 20
+	// memory.UncommittedEntries and maxInflightMessages bound what one follower has not acknowledged.
 	maxInflightMessages = 1024
 )
 
 // Timeouts and intervals.
 const (
 	heartbeatInterval = 125 * time.Millisecond
-	// electionTimeout is the silence after which a follower abandons its leader.
+	// electionTimeout is the idle time after which a follower abandons its leader.
 	electionTimeout = 800 * time.Millisecond
 	// leaderWaitTimeout is how long requests wait on a node that cannot serve them.
 	leaderWaitTimeout = 2500 * time.Millisecond
@@ -69,7 +81,7 @@ const (
 	queueTimeout = 5 * time.Second
 	// requestTimeout ends a proposal in flight or an administrative request.
 	requestTimeout = 10 * time.Second
-	// retryInterval is the silence after which a message to the leader is presumed lost.
+	// retryInterval is the idle time after which a message to the leader is presumed lost.
 	retryInterval = 500 * time.Millisecond
 	probeInterval = time.Second
 	// idleDelay is the time without a new entry after which a node is idle.

@@ -43,11 +43,11 @@ func (c *Core) checkDelivery() {
 		return
 	}
 	undelivered := c.listUndeliveredVoters(needed)
-	hasAlternative := len(undelivered) > 0 || slices.ContainsFunc(c.peers, c.reachesMissingVoter)
+	hasAlternative := len(undelivered) > 0 || slices.ContainsFunc(c.peers.all, c.peers.reachesMissingVoter)
 	isReceiving := func(name string) bool {
-		return c.isReachable(name) && !slices.Contains(undelivered, name) && (!hasAlternative || !c.isStalled(name))
+		return c.peers.isReachable(name) && !slices.Contains(undelivered, name) && (!hasAlternative || !c.isStalled(name))
 	}
-	if c.log.membership.HasMajority(c.isReachable) && !c.log.membership.HasMajority(isReceiving) {
+	if c.log.membership.HasMajority(c.peers.isReachable) && !c.log.membership.HasMajority(isReceiving) {
 		c.config.Logger.Warn("stepping down: a majority answers heartbeats but does not take entries; check the network and its MTU", "index", needed)
 		c.election.abstainUntil = c.now + abstentionPeriod
 		c.startRaft()
@@ -58,7 +58,7 @@ func (c *Core) checkDelivery() {
 func (c *Core) listUndeliveredVoters(index uint64) (names []string) {
 	c.visitFollowers(func(follower *peer, progress tracker.Progress) {
 		isWaiting := !progress.IsLearner && progress.Match < index && c.now-follower.lastLogChange >= deliveryTimeout
-		if isWaiting && c.isReachable(follower.name) && !c.isStalled(follower.name) {
+		if isWaiting && c.peers.isReachable(follower.name) && !c.isStalled(follower.name) {
 			names = append(names, follower.name)
 		}
 	})
@@ -67,22 +67,10 @@ func (c *Core) listUndeliveredVoters(index uint64) (names []string) {
 
 // isStalled reports whether the disk or the state machine of the reachable node called name delays its acknowledgements.
 func (c *Core) isStalled(name string) bool {
-	if known := c.findPeer(name); known != nil {
+	if known := c.peers.find(name); known != nil {
 		return known.answer.InstallIndex != 0 || known.flags.Has(wire.FlagBacklogged) || known.answer.SyncLatency > stalledSyncLatency
 	}
-	return c.estimateSyncLatency() > stalledSyncLatency
-}
-
-// reachesMissingVoter reports whether other reaches a voter that this node has not reached for a while.
-func (c *Core) reachesMissingVoter(other *peer) bool {
-	if !c.isReachable(other.name) || other.answerHeader.RealmID != c.state.RealmID {
-		return false
-	}
-	return slices.ContainsFunc(c.peers, func(missing *peer) bool {
-		// The delay gives the peers time to notice a voter that is simply down.
-		return c.now-max(missing.lastAnswer, missing.lastHeartbeatResponse) > 2*contactTimeout &&
-			slices.Contains(c.state.Membership.Voters(), missing.name) && !slices.Contains(other.answer.Unreachable, missing.name)
-	})
+	return c.writer.estimateSyncLatency() > stalledSyncLatency
 }
 
 // checkPartialPartition transfers leadership to a follower that reaches a voter which
@@ -90,15 +78,15 @@ func (c *Core) reachesMissingVoter(other *peer) bool {
 // voter, it cannot confirm its boot, serve the last copy of a mirror or report free disk space.
 func (c *Core) checkPartialPartition() {
 	l, e := &c.leadership, &c.election
-	if !slices.ContainsFunc(c.peers, c.reachesMissingVoter) {
+	if !slices.ContainsFunc(c.peers.all, c.peers.reachesMissingVoter) {
 		l.lastConnected = c.now
 	}
 	if l.transferring || c.now-l.lastConnected < partialPartitionTimeout<<e.partitionTransferCount {
 		return
 	}
-	for maxUnreachableCount := range len(c.listUnreachableVoters()) + 1 {
+	for maxUnreachableCount := range len(c.peers.listUnreachableVoters()) + 1 {
 		if c.startTransfer("a follower reaches a voter that the leader does not", func(follower *peer, _ tracker.Progress) bool {
-			return c.reachesMissingVoter(follower) && len(follower.answer.Unreachable) <= maxUnreachableCount && !c.isStalled(follower.name)
+			return c.peers.reachesMissingVoter(follower) && len(follower.answer.Unreachable) <= maxUnreachableCount && !c.isStalled(follower.name)
 		}) {
 			l.lastConnected, e.partitionTransferCount = c.now, min(e.partitionTransferCount+1, maxTimeoutDoublingCount)
 			return
@@ -108,7 +96,16 @@ func (c *Core) checkPartialPartition() {
 
 // resetPartitionBackoff restores partialPartitionTimeout once this node reaches all voters.
 func (c *Core) resetPartitionBackoff() {
-	if c.election.partitionTransferCount > 0 && c.state.Membership.HasAll(c.isReachable) {
+	if c.election.partitionTransferCount > 0 && c.state.Membership.HasAll(c.peers.isReachable) {
 		c.election.partitionTransferCount = 0
 	}
+}
+
+// isHealthy reports whether the node called name is reachable, confirmed and able to append.
+func (c *Core) isHealthy(name string) bool {
+	flags := c.computeFlags()
+	if target := c.peers.find(name); target != nil {
+		flags = target.flags
+	}
+	return flags == wire.FlagConfirmed && c.peers.isReachable(name)
 }

@@ -8,21 +8,17 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus/realmclock"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
 // Core is the protocol state of one node in one boot.
 type Core struct {
-	config Config
-	id     uint64
-	// now is the time on which every timeout runs. It advances with the monotonic
-	// clock, but by little more than one tick per step, so a node that was
-	// paused or descheduled does not take that time for silence of its peers.
-	now      time.Duration
+	environment
 	nextTick time.Duration
 	// timerDeadline is the monotonic time by which the last Flush asked for a step.
 	timerDeadline time.Duration
-	clock         realmClock
+	clock         clocks
 
 	// state is written to the WAL; its slices, maps and pointers are replaced, never modified.
 	state wire.State
@@ -34,20 +30,19 @@ type Core struct {
 	raft *raft.RawNode
 	role raft.StateType
 	// leader is the Raft ID of the current leader, or raft.None.
-	leader uint64
-	// peers is a slice, so that iteration is deterministic.
-	peers     []*peer
+	leader    uint64
 	nextProbe time.Duration
 
+	peers      peerTable
 	recovery   recovery
 	election   election
 	leadership leadership
-	proposals  proposals
+	proposals  proposalQueue
 	reads      reads
 	writer     writer
 	applier    applier
 	requests   []*request
-	founding   *foundingAttempt
+	bootstrap  *bootstrapAttempt
 	status     statusCache
 
 	// lastServing is the last time at which the node could serve, or made progress toward it.
@@ -90,17 +85,22 @@ type Output struct {
 // of stored. The parameter machineLost means that the state machine could not
 // be restored to stored.Checkpoint and is in its initial state.
 func New(config Config, stored *wire.Record, machineLost bool) *Core {
-	c := &Core{config: config.withDefaults(), id: wire.NodeID(config.Node), state: *stored.State, durableMembership: stored.State.Membership}
+	c := &Core{state: *stored.State, durableMembership: stored.State.Membership}
+	c.environment = environment{config: config.withDefaults(), id: wire.NodeID(config.Node)}
+	c.peers = peerTable{environment: &c.environment, state: &c.state}
+	c.recovery = recovery{environment: &c.environment, peers: &c.peers, state: &c.state}
+	c.proposals = proposalQueue{environment: &c.environment}
 	if stored.Checkpoint != nil {
 		c.log.reset(*stored.Checkpoint)
 	}
 	c.log.append(stored.Entries)
 	c.log.hardState = stored.HardState
 	c.writer = writer{
-		version: stored.Version, durableVersion: stored.Version, durableState: stored.State,
+		environment: &c.environment,
+		version:     stored.Version, durableVersion: stored.Version, durableState: stored.State,
 		durableIndex: c.log.lastIndex(), writtenCommit: stored.HardState.Commit,
 	}
-	c.clock.anchorOffset = c.log.findLastTime()
+	c.clock = clocks{realm: realmclock.New(c.config.ClockStepDelay), anchor: realmclock.Offset(c.log.findLastTime())}
 	c.startApplier(machineLost)
 	c.restartRecovery()
 	c.updatePeers()
@@ -113,7 +113,7 @@ func (c *Core) Advance(monotonic time.Duration, wall time.Time) {
 	c.now += min(monotonic-c.clock.monotonic, c.computeTickInterval()+heartbeatInterval)
 	c.clock.monotonic, c.clock.wall = monotonic, wall
 	if monotonic > c.timerDeadline {
-		c.recordSchedulingDelay(monotonic - c.timerDeadline)
+		c.election.recordSchedulingDelay(monotonic - c.timerDeadline)
 		c.timerDeadline = monotonic
 	}
 }
@@ -121,7 +121,7 @@ func (c *Core) Advance(monotonic time.Duration, wall time.Time) {
 // Flush ends a step.
 func (c *Core) Flush() Output {
 	if c.stopped {
-		output := Output{Failures: c.output.Failures, TimerDelay: time.Hour}
+		output := Output{Failures: c.proposals.takeFailures(), TimerDelay: time.Hour}
 		c.output = Output{}
 		return output
 	}
@@ -144,7 +144,11 @@ func (c *Core) Flush() Output {
 	deadline = min(deadline, c.election.deadline, c.sendDeferredCommits())
 	c.timerDeadline = c.clock.monotonic + deadline - c.now
 
+	if c.output.Err == nil {
+		c.assertInvariants()
+	}
 	output := c.output
+	output.Failures = c.proposals.takeFailures()
 	output.HasWrite, output.HasTask = c.writer.hasWork(), c.selectTask() != TaskNone
 	output.StatusChanged, output.TimerDelay = c.refreshStatus(), deadline-c.now
 	c.output = Output{Messages: output.Messages[:0]}
@@ -163,7 +167,7 @@ func (c *Core) tick() {
 	c.nextTick = c.now + c.computeTickInterval()
 	c.probePeers()
 	c.advanceRecovery()
-	c.advanceFounding(true)
+	c.advanceBootstrap(true)
 	c.commitLearnedMembership()
 	c.persistCommitIfIdle()
 	if c.isLeader() {
@@ -181,16 +185,16 @@ func (c *Core) tick() {
 
 // Receive handles a message from the node called from.
 func (c *Core) Receive(from string, message wire.Message) {
-	sender := c.admitPeer(from)
+	sender := c.peers.admit(from)
 	if c.stopped || sender == nil {
 		return
 	}
 	sender.lastMessage = c.now
 	if prepared := c.state.Prepared; prepared != nil && prepared.RealmID == message.RealmID {
-		c.commitFounding()
+		c.commitBootstrap()
 	}
 	sameRealm := c.hasRealm() && message.RealmID == c.state.RealmID
-	c.setForeign(sender, c.hasRealm() && !sameRealm && message.RealmID != uuid.Nil)
+	c.peers.setForeign(sender, c.hasRealm() && !sameRealm && message.RealmID != uuid.Nil)
 	if sender.foreign {
 		c.answerForeignProbe(sender, message)
 		return
@@ -201,7 +205,7 @@ func (c *Core) Receive(from string, message wire.Message) {
 	if message.Control != nil {
 		c.receiveControl(sender, message.Header, message.Control)
 	}
-	if !sameRealm || c.raft == nil || !c.hasCurrentEpochs(sender, message.Header) {
+	if !sameRealm || c.raft == nil || !c.recovery.hasCurrentEpochs(sender, message.Header) {
 		return
 	}
 	switch {
@@ -233,8 +237,8 @@ func (c *Core) receiveControl(sender *peer, header wire.Header, control *wire.Co
 // ReportUnreachable tells the Core that the node called name refused a
 // connection. It is a hint that shortens a failover, and harmless if wrong.
 func (c *Core) ReportUnreachable(name string) {
-	if unreachable := c.findPeer(name); unreachable != nil && c.raft != nil {
-		if c.isReachable(name) && c.role == raft.StateFollower {
+	if unreachable := c.peers.find(name); unreachable != nil && c.raft != nil {
+		if c.peers.isReachable(name) && c.role == raft.StateFollower {
 			c.advanceCampaign(unreachable.id)
 		}
 		unreachable.refused = true
@@ -246,9 +250,9 @@ func (c *Core) ReportUnreachable(name string) {
 // Stop ends every pending request. The Core refuses all later ones.
 func (c *Core) Stop() {
 	c.stopped = true
-	c.failWaiting(c.newUnavailableError())
-	c.abandonInFlight("the node is shutting down")
-	c.failReads(c.newUnavailableError())
+	c.proposals.failWaiting(c.newUnavailableError())
+	c.proposals.abandonInFlight("the node is shutting down")
+	c.reads.failAll(c.newUnavailableError())
 	c.finishRequests(func(*request) (bool, *api.Error) {
 		return true, api.Errorf(api.CodeOutcomeUnknown, "node %s is shutting down", c.config.Node)
 	})
@@ -261,8 +265,3 @@ func (c *Core) isLeader() bool { return c.role == raft.StateLeader }
 func (c *Core) term() uint64 { return c.log.hardState.Term }
 
 func (c *Core) failNode(err error) { c.output.Err = errors.Join(c.output.Err, err) }
-
-// drawDuration returns a random duration in [0, limit].
-func (c *Core) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(c.config.Random.Int64N(int64(limit) + 1))
-}

@@ -10,4 +10,7 @@
 // The caller pulls slow work when Output announces it, so that a group is
 // whatever arrived during the previous one: a WAL record with TakeWrite and
 // FinishWrite, and work for the state machine with TakeTask and FinishTask.
+//
+// The types peerTable, recovery and proposalQueue own their state and have no reference
+// to the Core, which passes their decisions to Raft, the WAL and the network.
 package core

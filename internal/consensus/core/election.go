@@ -29,7 +29,7 @@ type election struct {
 	schedulingDelay time.Duration
 	// suspectedTerm is the last term whose leader this node has forgotten.
 	suspectedTerm uint64
-	// skippedIDs are the voters for whose turn this node does not wait.
+	// skippedIDs are the voters for whose campaign this node does not wait.
 	skippedIDs []uint64
 	// failureCount is the count of campaigns since a leader was last known.
 	failureCount int
@@ -49,13 +49,12 @@ type vote struct {
 
 func (c *Core) canCampaign() bool {
 	member, found := c.log.membership.Find(c.config.Node)
-	return found && !member.Learner && !c.isDamaged() && c.now >= c.election.abstainUntil
+	return found && !member.Learner && c.recovery.canVoteFor(c.log.lastEntry()) && c.now >= c.election.abstainUntil
 }
 
 // recordSchedulingDelay lets one late timer at most double the estimate, so that
 // a single pause of the process is not taken for an overloaded host.
-func (c *Core) recordSchedulingDelay(delay time.Duration) {
-	e := &c.election
+func (e *election) recordSchedulingDelay(delay time.Duration) {
 	limit := min(max(2*e.schedulingDelay, heartbeatInterval/2), electionTimeout)
 	e.schedulingDelay = max(e.schedulingDelay, min(delay, limit))
 }
@@ -76,7 +75,7 @@ func (c *Core) runElectionTimer() {
 	case c.raft == nil || c.isLeader():
 	case c.leader != raft.None:
 		c.suspectLeader(c.leader)
-	case !c.canCampaign() || c.measureWriteAge() > heartbeatInterval:
+	case !c.canCampaign() || c.writer.measureWriteAge() > heartbeatInterval:
 		// On a stalled disk the node's own vote would not become durable.
 		e.deadline = c.now + heartbeatInterval + c.drawDuration(heartbeatInterval)
 	default:
@@ -105,7 +104,7 @@ func (c *Core) scheduleCampaign(suspect uint64) {
 	e.deadline = c.now + c.drawCampaignDelay()
 }
 
-// advanceCampaign stops waiting for the turn of the voter skippedID. It applies only
+// advanceCampaign stops waiting for the campaign of the voter skippedID. It applies only
 // to the first round after the loss of a leader, before any candidate has raised the term.
 func (c *Core) advanceCampaign(skippedID uint64) {
 	e := &c.election
@@ -122,11 +121,11 @@ func (c *Core) drawCampaignDelay() time.Duration {
 		if name == c.config.Node {
 			break
 		}
-		if !slices.Contains(c.election.skippedIDs, wire.NodeID(name)) && c.isReachable(name) {
+		if !slices.Contains(c.election.skippedIDs, wire.NodeID(name)) && c.peers.isReachable(name) {
 			rank++
 		}
 	}
-	if slices.ContainsFunc(c.peers, c.reachesMissingVoter) {
+	if slices.ContainsFunc(c.peers.all, c.peers.reachesMissingVoter) {
 		// In a partial partition, the nodes that reach both sides campaign first.
 		rank += len(c.log.membership.Members)
 	}
@@ -137,9 +136,9 @@ func (c *Core) drawCampaignDelay() time.Duration {
 
 // postponeCampaign gives a candidate the time that the voters' disks need.
 func (c *Core) postponeCampaign() {
-	latencies := []time.Duration{c.estimateSyncLatency()}
+	latencies := []time.Duration{c.writer.estimateSyncLatency()}
 	for _, name := range c.log.membership.Voters() {
-		if voter := c.findPeer(name); voter != nil && c.isReachable(name) && canPersistVote(voter.flags) {
+		if voter := c.peers.find(name); voter != nil && c.peers.isReachable(name) && canPersistVote(voter.flags) {
 			latencies = append(latencies, voter.answer.SyncLatency)
 		}
 	}
@@ -160,9 +159,9 @@ func canPersistVote(flags wire.Flags) bool {
 
 // awaitsOtherCandidate reports whether this node has voted for a node other than candidate, which may still win.
 func (c *Core) awaitsOtherCandidate(candidate *peer) bool {
-	chosen := c.findPeerByID(c.log.hardState.Vote)
+	chosen := c.peers.findByID(c.log.hardState.Vote)
 	return c.now < c.election.voteDeadline && chosen != nil && chosen != candidate &&
-		c.isReachable(chosen.name) && !chosen.flags.Has(wire.FlagImpaired)
+		c.peers.isReachable(chosen.name) && !chosen.flags.Has(wire.FlagImpaired)
 }
 
 func (c *Core) restartElectionTimer(previous raft.StateType) {
@@ -172,16 +171,16 @@ func (c *Core) restartElectionTimer(previous raft.StateType) {
 	}
 }
 
-// receiveVoteRequest makes a damaged node abstain: its rejection carries wire.FlagDamaged.
+// receiveVoteRequest makes a node abstain if the candidate may lack entries that it has lost. The rejection carries wire.FlagDamaged.
 func (c *Core) receiveVoteRequest(candidate *peer, request *raftpb.Message) {
 	if request.GetType() == raftpb.MsgPreVote && (c.awaitsOtherCandidate(candidate) || !canPersistVote(c.computeFlags())) {
 		return
 	}
 	if request.GetType() == raftpb.MsgPreVote && request.GetIndex() < c.log.lastIndex() && request.GetLogTerm() <= c.log.termAt(c.log.lastIndex()) {
-		// The candidate has had its turn. If this node's came earlier, the candidate may have ignored it because it still had a leader.
+		// The candidate's log is behind, so it cannot win. It may have ignored an earlier PreVote of this node, while it still had a leader.
 		c.advanceCampaign(candidate.id)
 	}
-	if !c.isDamaged() {
+	if c.recovery.canVoteFor(wire.EntryID{Term: request.GetLogTerm(), Index: request.GetIndex()}) {
 		c.stepRaft(request)
 		return
 	}
@@ -189,7 +188,9 @@ func (c *Core) receiveVoteRequest(candidate *peer, request *raftpb.Message) {
 	if request.GetType() == raftpb.MsgPreVote {
 		responseType = raftpb.MsgPreVoteResp
 	}
-	c.sendRaft(&raftpb.Message{Type: &responseType, To: &candidate.id, Term: request.Term, Reject: new(true)})
+	abstention := wire.Message{Header: c.newHeader(), Raft: &raftpb.Message{Type: &responseType, Term: request.Term, Reject: new(true)}}
+	abstention.Flags |= wire.FlagDamaged
+	c.sendMessage(candidate, abstention)
 }
 
 func (c *Core) receiveVote(voter string, header wire.Header, response *raftpb.Message) {
@@ -204,7 +205,7 @@ func (c *Core) receiveVote(voter string, header wire.Header, response *raftpb.Me
 	}
 	e := &c.election
 	e.votes = slices.DeleteFunc(e.votes, func(earlier vote) bool {
-		return earlier.voter == voter || !c.isCurrentEpoch(wire.NodeID(earlier.voter), earlier.header)
+		return earlier.voter == voter || !c.recovery.isCurrentEpoch(wire.NodeID(earlier.voter), earlier.header)
 	})
 	e.votes = append(e.votes, vote{voter: voter, header: header, message: response})
 	if !c.hasWonVotes() {
@@ -231,5 +232,5 @@ func (c *Core) hasWonVotes() bool {
 		flags, found := findFlags(name)
 		return found && !flags.Has(wire.FlagDamaged)
 	}
-	return hasGranted(c.config.Node) && c.log.membership.HasMajority(hasGranted) && c.isSufficient(c.log.membership, findFlags)
+	return hasGranted(c.config.Node) && c.log.membership.HasMajority(hasGranted) && c.recovery.isSufficient(c.log.membership, findFlags)
 }

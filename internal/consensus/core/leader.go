@@ -22,6 +22,7 @@ type leadership struct {
 	// forwarded holds the encoded batches of followers that wait for the next entry.
 	forwarded      [][]byte
 	forwardedBytes int
+	entryBuffer    []byte
 	transferring   bool
 	// lastCommit is the last time at which the commit index advanced or had nothing to wait for.
 	lastCommit time.Duration
@@ -48,6 +49,7 @@ func (c *Core) tickLeader() {
 		return
 	}
 	c.leadership.transferring = c.leadership.transferring && c.raft.BasicStatus().LeadTransferee != raft.None
+	c.raiseFormat()
 	c.checkLeaderDisk()
 	c.checkPartialPartition()
 	c.checkDelivery()
@@ -55,7 +57,7 @@ func (c *Core) tickLeader() {
 
 func (c *Core) visitFollowers(visit func(*peer, tracker.Progress)) {
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if follower := c.findPeerByID(id); follower != nil {
+		if follower := c.peers.findByID(id); follower != nil {
 			visit(follower, progress)
 		}
 	})
@@ -63,7 +65,7 @@ func (c *Core) visitFollowers(visit func(*peer, tracker.Progress)) {
 
 func (c *Core) checkLeaderDisk() {
 	l, backlogged := &c.leadership, c.isBacklogged() || c.applier.install != nil || c.isTaskStalled()
-	latency := max(c.writer.latency.lastSample, c.measureWriteAge())
+	latency := max(c.writer.latency.lastSample, c.writer.measureWriteAge())
 	switch {
 	case latency < slowSyncLatency && !backlogged, l.stallWrittenBytes >= saturatedBytes:
 		l.stallDuration, l.stallWrittenBytes = 0, 0

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kolvana/realmlog/internal/consensus/realmclock"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
@@ -36,6 +37,10 @@ type memoryLog struct {
 func measureEntry(entry *raftpb.Entry) int64 { return int64(len(entry.GetData())) + entryOverheadBytes }
 
 func (l *memoryLog) lastIndex() uint64 { return l.baseIndex + uint64(len(l.entries)) }
+
+func (l *memoryLog) lastEntry() wire.EntryID {
+	return wire.EntryID{Term: l.termAt(l.lastIndex()), Index: l.lastIndex()}
+}
 
 // termAt returns 0 for an index outside the log.
 func (l *memoryLog) termAt(index uint64) uint64 {
@@ -93,6 +98,34 @@ func (l *memoryLog) findLastTime() int64 {
 		}
 	}
 	return l.checkpoint.TimeMicros
+}
+
+// findLastGap returns the last apparent outage among the realm clock readings in the log.
+func (l *memoryLog) findLastGap() realmclock.Gap {
+	gap, lastMicros := l.checkpoint.TimeGap, l.checkpoint.TimeMicros
+	for _, entry := range l.entries {
+		if entry.GetIndex() <= l.checkpoint.Index || entry.GetType() != raftpb.EntryNormal {
+			continue
+		}
+		if micros, hasTime := wire.ReadPayloadMicros(entry.GetData()); hasTime {
+			gap, lastMicros = gap.Advance(lastMicros, micros), micros
+		}
+	}
+	return gap
+}
+
+// findMembershipAt returns the membership after the entry index, which is at least that of the checkpoint.
+func (l *memoryLog) findMembershipAt(index uint64) wire.Membership {
+	if l.membership.Index <= index {
+		return l.membership
+	}
+	for ; index > l.checkpoint.Index; index-- {
+		if entry := l.entryAt(index); entry.GetType() == raftpb.EntryConfChange {
+			_, membership, _ := decodeMembershipChange(entry) // scanCommitted has decoded it before.
+			return membership
+		}
+	}
+	return l.checkpoint.Membership
 }
 
 func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {

@@ -10,7 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/memory"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 // MaxMemberCount bounds the voters and learners of a realm.
@@ -21,8 +23,9 @@ func decodeMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChange, wire.Membe
 	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
 		return nil, wire.Membership{}, err
 	}
-	members, err := wire.DecodeMembers(change.GetContext())
-	return change, wire.Membership{Index: entry.GetIndex(), Term: entry.GetTerm(), Members: members}, err
+	membership, err := wire.DecodeMembership(change.GetContext())
+	membership.Index, membership.Term = entry.GetIndex(), entry.GetTerm()
+	return change, membership, err
 }
 
 // scanCommitted puts committed membership changes into effect, without waiting for the state machine.
@@ -42,7 +45,7 @@ func (c *Core) scanCommitted() {
 			c.raft.ApplyConfChange(change)
 		}
 		// The commit index is written, so that a restart does not return to the previous membership.
-		c.persistState()
+		c.writer.persistState()
 		c.learnMembership(membership)
 	}
 }
@@ -51,7 +54,7 @@ func (c *Core) scanCommitted() {
 func (c *Core) learnMembership(membership wire.Membership) {
 	if membership.Index > c.state.Membership.Index {
 		c.state.Membership, c.nextProbe = membership, c.now
-		c.persistState()
+		c.writer.persistState()
 	}
 	c.updatePeers()
 	c.finishMembershipChanges()
@@ -64,7 +67,7 @@ func (c *Core) learnMembership(membership wire.Membership) {
 func (c *Core) finishMembershipChanges() {
 	current := c.state.Membership
 	knowsCurrent := func(name string) bool {
-		if voter := c.findPeer(name); voter != nil {
+		if voter := c.peers.find(name); voter != nil {
 			return voter.answer != nil && voter.answer.DurableMembershipIndex >= current.Index
 		}
 		return name == c.config.Node && c.writer.durableState.Membership.Index >= current.Index
@@ -137,8 +140,7 @@ func isChangeDone(membership wire.Membership, change wire.Request) bool {
 // serveMembershipChange proposes change, refuses it, or ignores it so that the requester retries.
 func (c *Core) serveMembershipChange(change wire.Request) *api.Error {
 	current := c.log.membership
-	if !c.isLeader() || change.Term != c.term() || change.MembershipIndex != current.Index || !c.log.hasCommitInTerm() ||
-		c.leadership.transferring || c.leadership.changeIndex > c.log.scannedIndex {
+	if !c.canChangeMembership() || change.Term != c.term() || change.MembershipIndex != current.Index {
 		return nil
 	}
 	changeType, members, refusal := c.planMembershipChange(change)
@@ -152,13 +154,23 @@ func (c *Core) serveMembershipChange(change wire.Request) *api.Error {
 		c.TransferLeadership() // The next leader removes this node without an election timeout.
 		return nil
 	}
-	confChange := newConfChange(changeType, wire.NodeID(change.Member.Name))
-	confChange.Context = wire.EncodeMembers(members)
+	c.proposeMembership(changeType, change.Member.Name, members, current.Format)
+	return nil
+}
+
+// canChangeMembership reports whether this node leads and no membership change can be in progress.
+func (c *Core) canChangeMembership() bool {
+	return c.isLeader() && c.log.hasCommitInTerm() && !c.leadership.transferring && c.leadership.changeIndex <= c.log.scannedIndex
+}
+
+// proposeMembership proposes a change of the node called name that results in members and version.
+func (c *Core) proposeMembership(changeType raftpb.ConfChangeType, name string, members []wire.Member, version format.Version) {
+	confChange := newConfChange(changeType, wire.NodeID(name))
+	confChange.Context = wire.EncodeMembership(wire.Membership{Members: members, Format: version, TimeMicros: c.Now().UnixMicro()})
 	if c.raft.ProposeConfChange(confChange) == nil {
 		c.drainRaft()
 		c.leadership.changeIndex = c.log.lastIndex()
 	}
-	return nil
 }
 
 func (c *Core) planMembershipChange(change wire.Request) (raftpb.ConfChangeType, []wire.Member, *api.Error) {
@@ -166,9 +178,11 @@ func (c *Core) planMembershipChange(change wire.Request) (raftpb.ConfChangeType,
 	index := slices.IndexFunc(members, func(member wire.Member) bool { return wire.NodeID(member.Name) == wire.NodeID(name) })
 	switch {
 	case change.Operation == wire.OperationAdd && index >= 0:
-		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "node %q is already a member with other addresses; remove it first", members[index].Name)
+		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "node %q is already a member with another role or other addresses; remove it first", members[index].Name)
 	case change.Operation == wire.OperationAdd && len(members) >= MaxMemberCount:
 		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "the realm has %d members, which is the limit", len(members))
+	case change.Operation == wire.OperationAdd && change.Member.Storage && c.log.membership.FormatVersion() < format.V2:
+		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "storage node %q needs format version %d; upgrade every node first", name, format.V2)
 	case change.Operation == wire.OperationAdd:
 		change.Member.Learner = true
 		return raftpb.ConfChangeAddLearnerNode, append(members, wire.Member{Member: change.Member, Added: true}), nil
@@ -178,6 +192,8 @@ func (c *Core) planMembershipChange(change wire.Request) (raftpb.ConfChangeType,
 		return raftpb.ConfChangeRemoveNode, slices.Delete(members, index, index+1), nil
 	case change.Operation != wire.OperationPromote:
 		return 0, nil, api.Errorf(api.CodeInvalidArgument, "unknown membership operation %.32q", change.Operation)
+	case members[index].Storage:
+		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "node %q is a storage node, which never votes", name)
 	case !c.isCaughtUp(name):
 		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "learner %q has not caught up", name)
 	}
@@ -189,8 +205,19 @@ func (c *Core) isCaughtUp(name string) (caughtUp bool) {
 	c.visitFollowers(func(follower *peer, progress tracker.Progress) {
 		// A disk version of the current epoch shows that the learner would not boot as damaged again.
 		if follower.name == name && follower.witnessed.Epoch == c.state.Epochs.Get(follower.id) {
-			caughtUp = progress.State == tracker.StateReplicate && c.log.countBytes(progress.Match, c.log.lastIndex()) < maxInflightBytes
+			caughtUp = progress.State == tracker.StateReplicate && c.log.countBytes(progress.Match, c.log.lastIndex()) < c.config.Memory[memory.UncommittedEntries]
 		}
 	})
 	return caughtUp && c.isHealthy(name)
+}
+
+// updatePeers recomputes which peers are members.
+func (c *Core) updatePeers() {
+	c.peers.clearMembers()
+	if !c.hasRealm() {
+		c.peers.addMembers(c.buildConfiguredMembership())
+	}
+	c.peers.addMembers(c.log.membership)
+	c.peers.addMembers(c.state.Membership)
+	c.recovery.updateMembership()
 }

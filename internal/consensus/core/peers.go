@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus/realmclock"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
 const (
 	// maxPeerCount bounds the nodes that can make themselves known by sending a message.
 	maxPeerCount = 128
-	// nonMemberTimeout is the silence after which a node that is not a member is forgotten.
+	// nonMemberTimeout is the idle time after which a node that is not a member is forgotten.
 	nonMemberTimeout = time.Minute
 )
 
@@ -40,19 +40,32 @@ type peer struct {
 	lastHeartbeatResponse time.Duration
 	// lastPresent is the time of its last answer without wire.FlagImpaired.
 	lastPresent time.Duration
-	// lastLogChange is when its answers last showed a new boot, a new last index or the end of a silence.
+	// lastLogChange is when its answers last showed a new boot, a new last index or that it is reachable again.
 	lastLogChange time.Duration
 	// deferredProbe is answered again once the state is durable.
 	deferredProbe *wire.Probe
-	// clockOffset is its wall clock minus the local monotonic clock, in microseconds.
-	clockOffset    int64
+	// clockOffset is its wall clock.
+	clockOffset    realmclock.Offset
 	hasClockOffset bool
 
 	replicationState
 }
 
-func (c *Core) findPeer(name string) *peer {
-	for _, candidate := range c.peers {
+// peerTable tracks the address, membership and health of every known peer. It sends nothing.
+type peerTable struct {
+	*environment
+	// state is the node's durable state, which the table only reads.
+	state *wire.State
+	// all is a slice, so that iteration is deterministic.
+	all []*peer
+	// generation increases whenever a member or an address may have changed.
+	generation uint64
+	// answersSince is the monotonic time before which probes no longer count.
+	answersSince time.Duration
+}
+
+func (t *peerTable) find(name string) *peer {
+	for _, candidate := range t.all {
 		if candidate.name == name {
 			return candidate
 		}
@@ -60,8 +73,8 @@ func (c *Core) findPeer(name string) *peer {
 	return nil
 }
 
-func (c *Core) findPeerByID(id uint64) *peer {
-	for _, candidate := range c.peers {
+func (t *peerTable) findByID(id uint64) *peer {
+	for _, candidate := range t.all {
 		if candidate.id == id {
 			return candidate
 		}
@@ -69,72 +82,39 @@ func (c *Core) findPeerByID(id uint64) *peer {
 	return nil
 }
 
-func (c *Core) addPeer(name string) *peer {
-	added := &peer{name: name, id: wire.NodeID(name), witnessed: c.state.Witnessed[name], lastPresent: c.now, lastMessage: c.now}
-	c.peers = append(c.peers, added)
-	c.resolveAddress(added)
+func (t *peerTable) add(name string) *peer {
+	added := &peer{name: name, id: wire.NodeID(name), witnessed: t.state.Witnessed[name], lastPresent: t.now, lastMessage: t.now}
+	t.all = append(t.all, added)
+	t.resolveAddress(added)
 	return added
 }
 
-// admitPeer returns the sender called name, or nil if its messages must be dropped.
-func (c *Core) admitPeer(name string) *peer {
-	if known := c.findPeer(name); known != nil || name == c.config.Node || len(c.peers) >= maxPeerCount {
+// admit returns the sender called name, or nil if its messages must be dropped.
+func (t *peerTable) admit(name string) *peer {
+	if known := t.find(name); known != nil || name == t.config.Node || len(t.all) >= maxPeerCount {
 		return known
 	}
-	return c.addPeer(name)
+	return t.add(name)
 }
 
-// updatePeers recomputes which peers are members.
-func (c *Core) updatePeers() {
-	for _, known := range c.peers {
-		known.member = nil
-	}
-	if !c.hasRealm() {
-		c.addMembers(c.buildConfiguredMembership())
-	}
-	c.addMembers(c.log.membership)
-	c.addMembers(c.state.Membership)
-	_, c.recovery.isMember = c.state.Membership.Find(c.config.Node)
-	c.status.members = nil
-}
-
-func (c *Core) addMembers(membership wire.Membership) {
+func (t *peerTable) addMembers(membership wire.Membership) {
 	for index, member := range membership.Members {
-		if member.Name == c.config.Node {
+		if member.Name == t.config.Node {
 			continue
 		}
-		known := c.findPeer(member.Name)
+		known := t.find(member.Name)
 		if known == nil {
-			known = c.addPeer(member.Name)
+			known = t.add(member.Name)
 		}
 		known.member = &membership.Members[index]
-		c.resolveAddress(known)
+		t.resolveAddress(known)
 	}
-}
-
-func (c *Core) buildConfiguredMembership() (membership wire.Membership) {
-	for _, member := range c.config.Members {
-		member.Learner = false
-		membership.Members = append(membership.Members, wire.Member{Member: member})
-	}
-	slices.SortFunc(membership.Members, func(a, b wire.Member) int { return cmp.Compare(a.Name, b.Name) })
-	return membership
-}
-
-// findConfigured returns the zero Member if the configuration does not list name.
-func (c *Core) findConfigured(name string) api.Member {
-	for _, member := range c.config.Members {
-		if member.Name == name {
-			return member
-		}
-	}
-	return api.Member{}
 }
 
 // resolveAddress prefers the configuration, so that an operator can readdress a
 // realm. For an added member the configuration may describe its predecessor.
-func (c *Core) resolveAddress(target *peer) {
-	configured := c.findConfigured(target.name).PeerAddress
+func (t *peerTable) resolveAddress(target *peer) {
+	configured := t.findConfigured(target.name).PeerAddress
 	switch {
 	case target.member == nil:
 		target.address = cmp.Or(configured, target.reportedAddress)
@@ -143,74 +123,82 @@ func (c *Core) resolveAddress(target *peer) {
 	default:
 		target.address = cmp.Or(configured, target.member.PeerAddress)
 	}
-	c.status.members = nil
+	t.generation++
 }
 
 // isReachable reports whether messages pass in both directions between this node and the one called name.
-func (c *Core) isReachable(name string) bool {
-	if target := c.findPeer(name); target != nil {
-		return target.answer != nil && !target.refused && c.now-target.lastAnswer < contactTimeout
+func (t *peerTable) isReachable(name string) bool {
+	if target := t.find(name); target != nil {
+		return target.answer != nil && !target.refused && t.now-target.lastAnswer < contactTimeout
 	}
-	return name == c.config.Node
+	return name == t.config.Node
 }
 
-func (c *Core) listUnreachableVoters() []string {
-	return slices.DeleteFunc(c.state.Membership.Voters(), c.isReachable)
+func (t *peerTable) listUnreachableVoters() []string {
+	return slices.DeleteFunc(t.state.Membership.Voters(), t.isReachable)
 }
 
-// isHealthy reports whether the node called name is reachable, confirmed and able to append.
-func (c *Core) isHealthy(name string) bool {
-	flags := c.computeFlags()
-	if target := c.findPeer(name); target != nil {
-		flags = target.flags
-	}
-	return flags == wire.FlagConfirmed && c.isReachable(name)
-}
-
-func (c *Core) setForeign(sender *peer, foreign bool) {
+func (t *peerTable) setForeign(sender *peer, foreign bool) {
 	if foreign && !sender.foreign {
-		c.config.Logger.Error("a peer has another realm ID and is ignored; empty the data directory of the node that does not belong to this realm", "peer", sender.name)
+		t.config.Logger.Error("a peer has another realm ID and is ignored; empty the data directory of the node that does not belong to this realm", "peer", sender.name)
 		sender.answer = nil
 	}
 	sender.foreign = foreign
 }
 
-func (c *Core) collectWitnessed() map[string]wire.DiskVersion {
-	witnessed := make(map[string]wire.DiskVersion, len(c.peers))
-	for _, known := range c.peers {
+func (t *peerTable) collectWitnessed() map[string]wire.DiskVersion {
+	witnessed := make(map[string]wire.DiskVersion, len(t.all))
+	for _, known := range t.all {
 		witnessed[known.name] = known.witnessed
 	}
 	return witnessed
 }
 
-func (c *Core) computeFlags() (flags wire.Flags) {
-	setFlag := func(flag wire.Flags, condition bool) {
-		if condition {
-			flags |= flag
-		}
+// reachesMissingVoter reports whether other reaches a voter that this node has not reached for a while.
+func (t *peerTable) reachesMissingVoter(other *peer) bool {
+	if !t.isReachable(other.name) || other.answerHeader.RealmID != t.state.RealmID {
+		return false
 	}
-	setFlag(wire.FlagConfirmed, c.isConfirmed())
-	setFlag(wire.FlagDamaged, c.isDamaged() || !c.hasRealm())
-	setFlag(wire.FlagImpaired, c.recovery.impaired || !c.hasRealm())
-	setFlag(wire.FlagDiskFull, c.writer.diskFull)
-	setFlag(wire.FlagBacklogged, c.isBacklogged())
-	setFlag(wire.FlagDiskStalled, c.measureWriteAge() > campaignWriteCount*c.config.GracePeriod)
-	return flags
+	return slices.ContainsFunc(t.all, func(missing *peer) bool {
+		// The delay gives the peers time to notice a voter that is simply down.
+		return t.now-max(missing.lastAnswer, missing.lastHeartbeatResponse) > 2*contactTimeout &&
+			slices.Contains(t.state.Membership.Voters(), missing.name) && !slices.Contains(other.answer.Unreachable, missing.name)
+	})
 }
 
-func (c *Core) newHeader() wire.Header {
-	header := wire.Header{RealmID: c.state.RealmID, Flags: c.computeFlags(), Version: c.writer.durableVersion, Epochs: c.state.Epochs}
-	if c.recovery.phase == phasePersisting {
-		// A peer that saw an epoch before it is durable would take a crash for a rollback.
-		header.Epochs = header.Epochs.With(c.id, c.recovery.epoch-1)
+// forgetAnswers discards all answers, including those that are still in transit.
+func (t *peerTable) forgetAnswers(monotonic time.Duration) {
+	t.answersSince = monotonic
+	for _, known := range t.all {
+		known.answer = nil
 	}
-	return header
 }
 
-func (c *Core) sendMessage(receiver *peer, message wire.Message) {
-	c.output.Messages = append(c.output.Messages, Envelope{To: receiver.name, Address: receiver.address, Message: message})
+// recordAnswer stores answer, unless its probe precedes answersSince or that of the stored answer.
+func (t *peerTable) recordAnswer(sender *peer, header wire.Header, answer *wire.Answer) (isRecorded bool) {
+	if answer.ProbeSentAt < t.answersSince || sender.answer != nil && answer.ProbeSentAt < sender.answer.ProbeSentAt {
+		return false
+	}
+	if !t.isReachable(sender.name) || answer.LastIndex != sender.answer.LastIndex || answer.Nonce != sender.answer.Nonce {
+		sender.lastLogChange = t.now
+	}
+	sender.answer, sender.answerHeader, sender.lastAnswer = answer, header, t.now
+	sender.flags, sender.refused = header.Flags, false
+	if !header.Flags.Has(wire.FlagImpaired) {
+		sender.lastPresent = t.now
+	}
+	return true
 }
 
-func (c *Core) sendControl(receiver *peer, control wire.Control) {
-	c.sendMessage(receiver, wire.Message{Header: c.newHeader(), Control: &control})
+func (t *peerTable) clearMembers() {
+	for _, known := range t.all {
+		known.member = nil
+	}
+	t.generation++
+}
+
+func (t *peerTable) removeIdleNonMembers() {
+	t.all = slices.DeleteFunc(t.all, func(known *peer) bool {
+		return known.member == nil && t.now-known.lastMessage > nonMemberTimeout
+	})
 }

@@ -1,7 +1,7 @@
 package core
 
 import (
-	"slices"
+	"go.etcd.io/raft/v3"
 
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
@@ -11,18 +11,17 @@ func (c *Core) probePeers() {
 	if c.now < c.nextProbe {
 		return
 	}
-	c.peers = slices.DeleteFunc(c.peers, func(known *peer) bool {
-		return known.member == nil && c.now-known.lastMessage > nonMemberTimeout
-	})
+	c.peers.removeIdleNonMembers()
+	c.updateClock() // An idle realm of one node has no other occasion to notice a step.
 	c.probeMembers()
 }
 
 func (c *Core) probeMembers() {
 	c.nextProbe = c.now + probeInterval
-	if c.recovery.isMember && c.raft == nil || c.founding.isActive() || !c.isMembershipDurable() {
+	if c.recovery.isMember && c.raft == nil || c.bootstrap.isActive() || !c.isMembershipDurable() {
 		c.nextProbe = c.now + probeInterval/5
 	}
-	for _, known := range c.peers {
+	for _, known := range c.peers.all {
 		if known.member != nil {
 			c.sendProbe(known)
 		}
@@ -36,18 +35,10 @@ func (c *Core) sendProbe(receiver *peer) {
 	}})
 }
 
-// forgetAnswers discards all answers, including those that are still in transit.
-func (c *Core) forgetAnswers() {
-	c.recovery.answersSince = c.clock.monotonic
-	for _, known := range c.peers {
-		known.answer = nil
-	}
-}
-
 func (c *Core) receiveProbe(sender *peer, header wire.Header, probe *wire.Probe) {
 	if probe.Address != sender.reportedAddress {
 		sender.reportedAddress = probe.Address
-		c.resolveAddress(sender)
+		c.peers.resolveAddress(sender)
 	}
 	c.answerProbe(sender, probe)
 	// The answer precedes this probe, so the exchange ends after one round.
@@ -63,9 +54,11 @@ func (c *Core) answerProbe(prober *peer, probe *wire.Probe) {
 	answer := &wire.Answer{
 		ProbeNonce: probe.Nonce, ProbeSentAt: probe.SentAt, Nonce: c.recovery.nonce, WallMicros: c.clock.wall.UnixMicro(),
 		RegisteredEpoch: durable.Epochs.Get(prober.id), Witnessed: prober.witnessed, Term: c.term(),
-		LastIndex: c.log.lastIndex(), LastTerm: c.log.termAt(c.log.lastIndex()), SyncLatency: c.estimateSyncLatency(),
-		Unreachable: c.listUnreachableVoters(), DurableMembershipIndex: durable.Membership.Index,
+		LastIndex: c.log.lastIndex(), LastTerm: c.log.termAt(c.log.lastIndex()), SyncLatency: c.writer.estimateSyncLatency(),
+		Unreachable: c.peers.listUnreachableVoters(), DurableMembershipIndex: durable.Membership.Index, SuffixDamage: c.recovery.findSuffixDamage(),
+		HasLeader: c.leader != raft.None, Formats: c.config.Formats, IsTaskStalled: c.isTaskStalled(),
 	}
+	answer.Clock = c.buildClockReport()
 	if c.applier.install != nil {
 		answer.InstallIndex = c.applier.install.Index
 	}
@@ -73,7 +66,7 @@ func (c *Core) answerProbe(prober *peer, probe *wire.Probe) {
 		answer.Membership = new(c.state.Membership)
 	}
 	if c.isEmpty() {
-		answer.ConfiguredNames = c.buildConfiguredMembership().Voters()
+		answer.ConfiguredNames = c.listConfiguredRoles()
 		if durable.Prepared != nil {
 			answer.Prepared = durable.Prepared.RealmID
 		}
@@ -93,7 +86,7 @@ func (c *Core) answerForeignProbe(sender *peer, message wire.Message) {
 }
 
 func (c *Core) answerDeferredProbes() {
-	for _, prober := range c.peers {
+	for _, prober := range c.peers.all {
 		if prober.deferredProbe != nil {
 			c.answerProbe(prober, prober.deferredProbe)
 		}
@@ -101,23 +94,19 @@ func (c *Core) answerDeferredProbes() {
 }
 
 func (c *Core) receiveAnswer(sender *peer, header wire.Header, answer *wire.Answer) {
-	if answer.ProbeNonce != c.recovery.nonce || answer.ProbeSentAt < c.recovery.answersSince ||
-		sender.answer != nil && answer.ProbeSentAt < sender.answer.ProbeSentAt {
+	if answer.ProbeNonce != c.recovery.nonce {
 		return
 	}
-	if !c.isReachable(sender.name) || answer.LastIndex != sender.answer.LastIndex || answer.Nonce != sender.answer.Nonce {
-		sender.lastLogChange = c.now
-	}
-	sender.answer, sender.answerHeader, sender.lastAnswer = answer, header, c.now
-	sender.flags, sender.refused = header.Flags, false
-	if !header.Flags.Has(wire.FlagImpaired) {
-		sender.lastPresent = c.now
+	isRecorded := c.peers.recordAnswer(sender, header, answer)
+	if !isRecorded {
+		return
 	}
 	c.sampleClock(sender, answer)
 	switch {
 	case !c.hasRealm() && answer.Membership != nil:
-		c.addMembers(*answer.Membership)
+		c.peers.addMembers(*answer.Membership)
 	case c.hasRealm() && header.RealmID == c.state.RealmID:
+		c.offerSnapshotIfStalled(sender)
 		if answer.Witnessed.After(c.writer.version) {
 			c.markRolledBack(sender)
 		}
@@ -127,5 +116,5 @@ func (c *Core) receiveAnswer(sender *peer, header wire.Header, answer *wire.Answ
 		c.finishMembershipChanges()
 	}
 	c.advanceRecovery()
-	c.advanceFounding(false)
+	c.advanceBootstrap(false)
 }

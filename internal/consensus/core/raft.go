@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kolvana/realmlog/internal/base/memory"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
@@ -29,7 +30,7 @@ func (c *Core) startRaft() {
 		MaxSizePerMsg:             2 * fullBatchBytes,
 		MaxCommittedSizePerReady:  math.MaxUint64,
 		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
+		MaxInflightBytes:          uint64(c.config.Memory[memory.UncommittedEntries]),
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
@@ -114,7 +115,7 @@ func (c *Core) releaseResponse(response wire.Message) {
 	switch {
 	case c.raft == nil:
 	case response.Raft.GetTo() != c.id:
-		if receiver := c.findPeerByID(response.Raft.GetTo()); receiver != nil && !c.isRepeatedAcknowledgement(receiver, response.Raft) {
+		if receiver := c.peers.findByID(response.Raft.GetTo()); receiver != nil && !c.isRepeatedAcknowledgement(receiver, response.Raft) {
 			response.Version = c.writer.durableVersion
 			c.sendMessage(receiver, response)
 		}
@@ -132,7 +133,7 @@ func (c *Core) isRepeatedAcknowledgement(receiver *peer, message *raftpb.Message
 }
 
 func (c *Core) sendRaft(message *raftpb.Message) {
-	switch receiver := c.findPeerByID(message.GetTo()); {
+	switch receiver := c.peers.findByID(message.GetTo()); {
 	case receiver == nil:
 	case message.GetType() == raftpb.MsgSnap:
 		c.offerSnapshot(receiver, message.GetTerm())
@@ -174,8 +175,11 @@ func (c *Core) receiveRaft(sender *peer, header wire.Header, message *raftpb.Mes
 func (c *Core) receiveFromLeader(message *raftpb.Message) {
 	if message.GetTerm() >= c.term() {
 		c.recordLeaderContact()
+		c.detectDivergence(message)
 	}
 	switch {
+	case c.applier.hasDiverged:
+		return
 	case message.GetType() == raftpb.MsgApp && len(message.GetEntries()) > 0 && c.isBacklogged():
 		return
 	case message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > c.log.lastIndex():
@@ -187,7 +191,12 @@ func (c *Core) receiveFromLeader(message *raftpb.Message) {
 
 // isBacklogged reports whether the log must stop growing until the disk or the state machine catches up.
 func (c *Core) isBacklogged() bool {
-	commit := c.log.hardState.Commit
+	commit, maxBacklogBytes := c.log.hardState.Commit, c.config.Memory[memory.RaftBacklog]
 	return c.writer.pendingBytes > maxBacklogBytes || c.log.countBytes(c.applier.appliedIndex, commit) > maxBacklogBytes ||
-		c.log.countBytes(c.log.checkpoint.Index, commit) > 3*c.config.CheckpointBytes+maxBacklogBytes
+		c.log.countBytes(c.log.checkpoint.Index, commit) > c.computeMaxCommittedBytes()
+}
+
+// computeMaxCommittedBytes returns the bound of the committed entries in memory.
+func (c *Core) computeMaxCommittedBytes() int64 {
+	return memory.RaftCheckpointsPerLog*c.config.CheckpointBytes + c.config.Memory[memory.RaftBacklog]
 }

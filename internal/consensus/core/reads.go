@@ -71,25 +71,25 @@ func (c *Core) receiveReadStates(states []raft.ReadState) {
 	for _, state := range states {
 		if group := c.reads.findUnanswered(); group != nil && group.context == string(state.RequestCtx) {
 			group.index = state.Index
-			c.completeReads()
+			c.reads.complete(c.applier.appliedIndex)
 		}
 	}
 }
 
-// resolveReads ends the leading groups for which isDone holds.
-func (c *Core) resolveReads(err *api.Error, isDone func(*readGroup) bool) {
-	r, count := &c.reads, 0
+// resolve ends the leading groups for which isDone holds.
+func (r *reads) resolve(err *api.Error, isDone func(*readGroup) bool) {
+	count := 0
 	for ; count < len(r.groups) && isDone(r.groups[count]); count++ {
 		r.groups[count].future.resolve(err)
 	}
 	r.groups = slices.Delete(r.groups, 0, count)
 }
 
-func (c *Core) completeReads() {
-	c.resolveReads(nil, func(group *readGroup) bool { return group.index != 0 && group.index <= c.applier.appliedIndex })
+func (r *reads) complete(appliedIndex uint64) {
+	r.resolve(nil, func(group *readGroup) bool { return group.index != 0 && group.index <= appliedIndex })
 }
 
-func (c *Core) failReads(err *api.Error) { c.resolveReads(err, func(*readGroup) bool { return true }) }
+func (r *reads) failAll(err *api.Error) { r.resolve(err, func(*readGroup) bool { return true }) }
 
 var errReadTimeout = api.Errorf(api.CodeUnavailable, "the node did not catch up with its leader within %v", queueTimeout)
 
@@ -98,7 +98,7 @@ func (c *Core) expireReads() {
 		return
 	}
 	if refusal := c.checkAvailable(); refusal != nil {
-		c.failReads(refusal)
+		c.reads.failAll(refusal)
 	}
-	c.resolveReads(new(*errReadTimeout), func(group *readGroup) bool { return c.now-group.arrivedAt >= queueTimeout })
+	c.reads.resolve(new(*errReadTimeout), func(group *readGroup) bool { return c.now-group.arrivedAt >= queueTimeout })
 }

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kolvana/realmlog/internal/base/memory"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
@@ -66,7 +67,7 @@ func (c *Core) sendAppend(follower *peer, message *raftpb.Message) {
 // sendDeferredCommits sends those that are due and returns the time at which the next one is.
 func (c *Core) sendDeferredCommits() time.Duration {
 	deadline := time.Duration(math.MaxInt64)
-	for _, follower := range c.peers {
+	for _, follower := range c.peers.all {
 		switch {
 		case follower.deferredCommit.Raft == nil:
 		case c.now >= follower.deferredUntil || c.now < follower.waitingUntil:
@@ -109,11 +110,14 @@ func newConfChange(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChan
 // in order; the follower detects a dropped one when a later one commits.
 func (c *Core) receiveForward(follower *peer, forward *wire.Forward) {
 	l := &c.leadership
-	if !c.isLeader() || forward.Term != c.term() || l.forwardedBytes > maxBacklogBytes {
+	if !c.isLeader() || forward.Term != c.term() || int64(l.forwardedBytes) > c.config.Memory[memory.ForwardedBatches] {
 		return
 	}
 	batch, err := wire.DecodeBatch(forward.Batch)
 	if err != nil || batch.Proposer == follower.lastBatch.Proposer && batch.Sequence <= follower.lastBatch.Sequence {
+		return
+	}
+	if batch.CommandCount > 0 && c.awaitsLinkedClock() {
 		return
 	}
 	follower.lastBatch = batch
@@ -126,26 +130,26 @@ func (c *Core) receiveForward(follower *peer, forward *wire.Forward) {
 func (c *Core) canAppendEntry() bool {
 	isLarge := c.proposals.waitingBytes+c.leadership.forwardedBytes >= pipelinedBytes
 	uncommittedBytes := c.log.countBytes(c.log.hardState.Commit, c.log.lastIndex())
-	return (uncommittedBytes == 0 || isLarge && uncommittedBytes < maxInflightBytes) && !c.leadership.transferring && !c.isBacklogged()
+	return (uncommittedBytes == 0 || isLarge && uncommittedBytes < c.config.Memory[memory.UncommittedEntries]) && !c.leadership.transferring && !c.isBacklogged()
 }
 
 // appendGroups turns the leader's own and the forwarded batches into entries.
 func (c *Core) appendGroups() {
-	l, p := &c.leadership, &c.proposals
+	l := &c.leadership
 	for c.isLeader() && (len(l.forwarded) > 0 || c.hasBatch()) && c.canAppendEntry() {
-		data := wire.AppendPayloadHeader(p.buffer[:0], c.Now())
+		data := wire.AppendPayloadHeader(l.entryBuffer[:0], c.formatVersion(), c.Now())
 		for len(l.forwarded) > 0 && len(data) < 2*fullBatchBytes {
 			data = append(data, l.forwarded[0]...)
 			l.forwardedBytes -= len(l.forwarded[0])
 			l.forwarded[0], l.forwarded = nil, l.forwarded[1:]
 		}
 		for limit := len(data) + fullBatchBytes; c.hasBatch() && len(data) < limit; {
-			data = c.appendBatch(data)
+			data = c.proposals.appendBatch(data, c.describeProposer())
 		}
 		// Raft copies data. If it drops the entry, a barrier resolves the batches like lost ones.
 		_ = c.raft.Propose(data)
 		if cap(data) <= 8*fullBatchBytes {
-			p.buffer = data
+			l.entryBuffer = data
 		}
 		c.drainRaft()
 	}

@@ -31,7 +31,7 @@ func (c *Core) startRequest(message wire.Request) *Future {
 
 // selectServer returns the name of the node that serves pending; empty if there is no leader.
 func (c *Core) selectServer(pending *request) string {
-	if pending.Operation == wire.OperationFound {
+	if pending.Operation == wire.OperationBootstrap {
 		return c.selectCoordinator()
 	}
 	return c.findLeaderName()
@@ -41,12 +41,12 @@ func (c *Core) sendRequest(pending *request) {
 	if isChangeDone(c.state.Membership, pending.Request) {
 		return // finishMembershipChanges ends it.
 	}
-	if pending.Operation != wire.OperationFound {
+	if pending.Operation != wire.OperationBootstrap {
 		pending.Term, pending.MembershipIndex = c.term(), c.state.Membership.Index
 	}
 	if server := c.selectServer(pending); server == c.config.Node {
 		c.serveRequest(server, pending.Request)
-	} else if receiver := c.findPeer(server); receiver != nil {
+	} else if receiver := c.peers.find(server); receiver != nil {
 		c.sendControl(receiver, wire.Control{Request: new(pending.Request)})
 	}
 }
@@ -79,8 +79,8 @@ func (c *Core) finishRequests(decide func(*request) (bool, *api.Error)) {
 }
 
 func (c *Core) serveRequest(requester string, message wire.Request) {
-	if message.Operation == wire.OperationFound {
-		c.serveFounding(requester, message)
+	if message.Operation == wire.OperationBootstrap {
+		c.serveBootstrap(requester, message)
 	} else if refusal := c.serveMembershipChange(message); refusal != nil {
 		c.sendResponse(requester, message, refusal)
 	}
@@ -88,7 +88,7 @@ func (c *Core) serveRequest(requester string, message wire.Request) {
 
 func (c *Core) sendResponse(requester string, message wire.Request, err *api.Error) {
 	response := wire.Response{ID: message.ID, Term: message.Term, Error: err}
-	if receiver := c.findPeer(requester); receiver != nil {
+	if receiver := c.peers.find(requester); receiver != nil {
 		c.sendControl(receiver, wire.Control{Response: &response})
 	} else {
 		c.receiveResponse(response)

@@ -21,9 +21,13 @@ func (c *Core) offerSnapshot(follower *peer, term uint64) {
 // nodes that it fetches from may depend on. A later offer does not interrupt the
 // install: each round has less to fetch, until the leader's log covers the rest.
 func (c *Core) receiveSnapshot(leader *peer, snapshot *wire.Snapshot) {
+	if snapshot.IsOptional {
+		c.replaceStalledTask(snapshot)
+		return
+	}
 	a, offered := &c.applier, &snapshot.Checkpoint
 	c.matchCommitted(leader.id, snapshot.Term, offered)
-	if snapshot.Term != c.term() || offered.Index <= c.log.hardState.Commit {
+	if a.hasDiverged || snapshot.Term != c.term() || offered.Index <= c.log.hardState.Commit {
 		return
 	}
 	switch {
@@ -51,8 +55,8 @@ func (c *Core) AbortInstall() { c.applier.running = TaskNone }
 
 func (c *Core) finishInstall(installed wire.Checkpoint) {
 	a := &c.applier
-	a.install, a.machineLost, a.appliedIndex = nil, false, installed.Index
-	c.abandonInFlight("a snapshot replaced the entries")
+	a.install, c.recovery.machineLost, a.appliedIndex = nil, false, installed.Index
+	c.proposals.abandonInFlight("a snapshot replaced the entries")
 	c.proposals.lastSentTerm = 0 // The snapshot may also have replaced the barrier of this boot.
 	c.drainRaft()
 	leader, wasRunning := c.leader, c.raft != nil
@@ -79,7 +83,8 @@ func (c *Core) skipToCheckpoint(checkpoint wire.Checkpoint) {
 		c.scanCommitted()
 		return
 	}
+	c.keepOverwritten(c.log.hardState.Commit + 1)
 	c.log.reset(checkpoint)
-	c.writer.pending, c.writer.pendingBytes = wire.Record{ResetsLog: true}, 0
+	c.writer.pending, c.writer.pendingBytes = wire.Record{ResetsLog: true, Dropped: c.writer.pending.Dropped}, 0
 	c.learnMembership(checkpoint.Membership)
 }

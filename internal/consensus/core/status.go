@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/histogram"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
@@ -16,11 +17,14 @@ type statusCache struct {
 	// members is nil when it, durableMembers and epochs must be rebuilt.
 	members, durableMembers []api.Member
 	epochs                  map[string]uint64
+	// peerGeneration is the peerTable.generation of the last rebuild.
+	peerGeneration uint64
 	// generation counts the rebuilds.
-	generation    uint64
-	realmID       string
-	electionCount uint64
-	leaderTerm    uint64
+	generation      uint64
+	realmID         string
+	electionCount   uint64
+	leaderTerm      uint64
+	leaderLatencies histogram.Latencies
 }
 
 type statusSummary struct {
@@ -34,12 +38,16 @@ func (c *Core) Status() Status {
 	c.rebuildMembers()
 	status := Status{
 		State: c.computeNodeState(), Leader: c.findLeaderName(), Term: c.term(),
-		RealmID: c.formatRealmID(), Founded: c.hasRealm(), Confirmed: c.isConfirmed(), Damaged: c.isDamaged(),
+		RealmID: c.formatRealmID(), Bootstrapped: c.hasRealm(), Confirmed: c.recovery.isConfirmed(), Damaged: c.recovery.isDamaged(),
 		Detail: c.describeUnavailability(), Members: c.status.members, DurableMembers: c.status.durableMembers, Epochs: c.status.epochs,
 		CommitIndex: RaftIndex(c.log.hardState.Commit), AppliedIndex: RaftIndex(c.applier.appliedIndex),
-		SyncLatency: max(c.writer.latency.value, c.measureWriteAge()), CommitLatency: c.proposals.latency.value,
-		LeaderCommitLatencies: c.proposals.leaderLatencies,
+		MeanSyncLatency: c.writer.latency.undecayedValue,
+		SyncLatency:     max(c.writer.latency.value, c.writer.measureWriteAge()), CommitLatency: c.proposals.latency.value,
+		LeaderCommitLatencies: c.status.leaderLatencies,
 		ElectionCount:         c.status.electionCount, LogBytes: c.log.countBytes(c.log.baseIndex, c.log.lastIndex()),
+	}
+	if c.hasRealm() {
+		status.FormatVersion = c.formatVersion()
 	}
 	if c.recovery.phase == phaseRegistered {
 		status.BootEpoch = c.recovery.epoch
@@ -62,9 +70,10 @@ func (c *Core) refreshStatus() bool {
 
 func (c *Core) rebuildMembers() {
 	s := &c.status
-	if s.members != nil {
+	if s.members != nil && s.peerGeneration == c.peers.generation {
 		return
 	}
+	s.peerGeneration = c.peers.generation
 	membership, durable := c.state.Membership, c.durableMembership
 	if !c.hasRealm() {
 		membership = c.buildConfiguredMembership()
@@ -86,7 +95,7 @@ func (c *Core) resolveMembers(membership wire.Membership) []api.Member {
 			member.PeerAddress = cmp.Or(configured.PeerAddress, member.PeerAddress)
 			member.GRPCAddress = cmp.Or(configured.GRPCAddress, member.GRPCAddress)
 			member.HTTPAddress = cmp.Or(configured.HTTPAddress, member.HTTPAddress)
-		} else if known := c.findPeer(member.Name); known != nil {
+		} else if known := c.peers.find(member.Name); known != nil {
 			member.PeerAddress = known.address
 		}
 		members = append(members, member)
@@ -105,7 +114,7 @@ func (c *Core) findLeaderName() string {
 	if c.leader == c.id {
 		return c.config.Node
 	}
-	if leader := c.findPeerByID(c.leader); leader != nil {
+	if leader := c.peers.findByID(c.leader); leader != nil {
 		return leader.name
 	}
 	return ""
@@ -113,7 +122,7 @@ func (c *Core) findLeaderName() string {
 
 func (c *Core) computeNodeState() api.NodeState {
 	switch {
-	case !c.isConfirmed() || c.applier.install != nil || c.stopped:
+	case !c.recovery.isConfirmed() || c.applier.install != nil || c.stopped:
 		return api.StateRecovering
 	case c.role == raft.StateLeader:
 		return api.StateLeader
@@ -124,13 +133,13 @@ func (c *Core) computeNodeState() api.NodeState {
 }
 
 func (c *Core) canServe() bool {
-	return c.isConfirmed() && c.leader != raft.None && c.applier.install == nil
+	return c.recovery.isConfirmed() && c.leader != raft.None && c.applier.install == nil
 }
 
 // isStalledFollower reports whether the realm commits without this node. Its
 // leader soon stops sending to it, so its clients should use another node.
 func (c *Core) isStalledFollower() bool {
-	return c.measureWriteAge() > stallTimeout && !c.isLeader() && !c.writer.diskFull && c.log.hardState.Commit > c.writer.durableIndex
+	return c.writer.measureWriteAge() > stallTimeout && !c.isLeader() && !c.writer.diskFull && c.log.hardState.Commit > c.writer.durableIndex
 }
 
 // checkAvailable returns nil if the node can serve, or is within leaderWaitTimeout of having been able to.
@@ -163,11 +172,11 @@ func (c *Core) describeUnavailability() string {
 		return "the node was removed from the realm"
 	case c.applier.install != nil:
 		return "the node is fetching a snapshot from its peers"
-	case c.raft == nil && slices.ContainsFunc(c.peers, func(known *peer) bool { return known.foreign }):
+	case c.raft == nil && slices.ContainsFunc(c.peers.all, func(known *peer) bool { return known.foreign }):
 		return "peers have another realm ID; empty the data directory of the node that does not belong to the realm"
 	case c.raft == nil:
 		return "the node waits for enough intact peers to register its boot"
-	case c.isDamaged():
+	case c.recovery.isDamaged():
 		return "the data directory is empty, damaged or an old copy; the node waits to catch up from an intact majority"
 	case c.leader == raft.None:
 		return "no leader is reachable"
@@ -176,7 +185,7 @@ func (c *Core) describeUnavailability() string {
 }
 
 func (c *Core) describeMissingRealm() string {
-	for _, known := range c.peers {
+	for _, known := range c.peers.all {
 		if known.answer == nil || known.answer.Membership == nil {
 			continue
 		}

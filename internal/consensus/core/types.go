@@ -4,8 +4,9 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/histogram"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
-	"github.com/kolvana/realmlog/internal/histogram"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 // RaftIndex is the number of an entry in the Raft log, from 1.
@@ -28,7 +29,9 @@ type Entry struct {
 	// Time is the realm clock as the leader read it. It may decrease.
 	Time    time.Time
 	RealmID string
-	// Commands are never modified, so they may be kept. The founding entry has none.
+	// Format is a committed format version. The realm's version at an entry is the highest Format up to it.
+	Format format.Version
+	// Commands are never modified, so they may be kept. The bootstrap entry has none, nor has one that only raises Format.
 	Commands [][]byte
 	// Proposals is nil or parallel to Commands, and non-nil where this node proposed.
 	Proposals []Proposal
@@ -39,10 +42,12 @@ type Status struct {
 	State  api.NodeState
 	Leader string
 	Term   uint64
-	// RealmID is empty until the node knows that its realm is founded.
+	// RealmID is empty until the node knows that its realm is bootstrapped.
 	RealmID string
-	// Founded is true if RealmID is set.
-	Founded bool
+	// Bootstrapped is true if RealmID is set.
+	Bootstrapped bool
+	// FormatVersion is the newest committed format version of the realm; 0 unless Bootstrapped.
+	FormatVersion format.Version
 	// Confirmed is true once the node has applied an entry that it proposed in this boot.
 	Confirmed bool
 	// Damaged is true while the node is known to have lost data. It must not answer even stale reads.
@@ -69,6 +74,8 @@ type Status struct {
 	ElectionCount uint64
 	// LogBytes is the memory that the Raft log takes.
 	LogBytes int64
+	// MeanSyncLatency is that of about the last eight writes, however long ago.
+	MeanSyncLatency time.Duration
 }
 
 // HasMajority reports whether isIncluded holds for a majority of the voters.

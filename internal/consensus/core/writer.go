@@ -11,6 +11,7 @@ import (
 
 // writer collects everything that must become durable into one WAL record at a time.
 type writer struct {
+	*environment
 	// pending is the next record, without the fields that TakeWrite fills in.
 	pending      wire.Record
 	pendingBytes int64
@@ -39,19 +40,33 @@ func (w *writer) isStateDurable() bool {
 	return !w.stateDirty && (w.inFlight == nil || w.inFlight.State == nil)
 }
 
-// persistState schedules a write of c.state, ahead of every later vote and acknowledgement.
-func (c *Core) persistState() { c.writer.dirty, c.writer.stateDirty = true, true }
+// persistState schedules a write of the wire.State, ahead of every later vote and acknowledgement.
+func (w *writer) persistState() { w.dirty, w.stateDirty = true, true }
+
+// measureWriteAge returns how long the current write has taken so far.
+func (w *writer) measureWriteAge() time.Duration {
+	if w.inFlight == nil {
+		return 0
+	}
+	return w.now - w.startedAt
+}
+
+// estimateSyncLatency returns a pessimistic duration of the next write.
+func (w *writer) estimateSyncLatency() time.Duration {
+	return max(w.latency.value, w.latency.lastSample, w.measureWriteAge())
+}
 
 func (c *Core) persistCheckpoint(checkpoint wire.Checkpoint) {
 	c.log.checkpoint, c.writer.pending.Checkpoint = checkpoint, &checkpoint
 	c.applier.lastCheckpoint = c.now
-	c.persistState()
+	c.writer.persistState()
 }
 
 func (c *Core) appendEntries(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
+	c.keepOverwritten(entries[0].GetIndex())
 	c.log.append(entries)
 	c.writer.lastAppend = c.now
 	c.writer.pending.Entries, c.writer.dirty = wire.SpliceEntries(c.writer.pending.Entries, entries), true
@@ -111,12 +126,12 @@ func (c *Core) TakeWrite() *wire.Record {
 	}
 	record := w.pending
 	if c.recovery.confirmed {
-		w.version = wire.DiskVersion{Epoch: c.recovery.epoch, WriteCount: w.version.WriteCount + 1}
+		w.version = w.version.NextForWrite(c.recovery.epoch)
 	}
 	record.Version, record.HardState, w.writtenCommit = w.version, c.log.hardState, c.log.hardState.Commit
 	// Witnessed versions never cause a write, but accompany one at intervals.
 	if w.stateDirty || c.now-w.lastStateWrite >= probeInterval {
-		c.state.Witnessed = c.collectWitnessed()
+		c.state.Witnessed = c.peers.collectWitnessed()
 		record.State, w.lastStateWrite = new(c.state), c.now
 	}
 	c.leadership.stallWrittenBytes += w.pendingBytes
@@ -154,30 +169,20 @@ func (c *Core) FinishWrite() {
 		c.answerDeferredProbes()
 		c.finishMembershipChanges()
 		c.advanceRecovery()
-		c.advanceFounding(false)
+		c.advanceBootstrap(false)
 	}
-}
-
-// measureWriteAge returns how long the current write has taken so far.
-func (c *Core) measureWriteAge() time.Duration {
-	if c.writer.inFlight == nil {
-		return 0
-	}
-	return c.now - c.writer.startedAt
-}
-
-// estimateSyncLatency returns a pessimistic duration of the next write.
-func (c *Core) estimateSyncLatency() time.Duration {
-	return max(c.writer.latency.value, c.writer.latency.lastSample, c.measureWriteAge())
 }
 
 // movingAverage is an exponentially weighted mean of durations.
 type movingAverage struct {
 	value, lastSample, updatedAt time.Duration
+	// undecayedValue does not fall between samples.
+	undecayedValue time.Duration
 }
 
 func (a *movingAverage) add(sample, now time.Duration) {
 	a.value, a.lastSample, a.updatedAt = a.value+(sample-a.value)/8, sample, now
+	a.undecayedValue += (sample - a.undecayedValue) / 8
 }
 
 // decayLatencies lets an average without samples fall, so that an old spike does not throttle an idle node.

@@ -8,6 +8,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,10 +18,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
-	"github.com/kolvana/realmlog/internal/storage/wal"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/wal"
 )
 
 const (
@@ -37,13 +39,21 @@ type Options struct {
 	Realm, Node string
 	Logger      *slog.Logger
 	WAL         wal.Options
+	// KeepDropped, if set, is called by Write before a record whose Dropped is not empty.
+	KeepDropped func(wire.Dropped)
 }
 
 // Disk is the open consensus directory of a node.
 type Disk struct {
-	options Options
-	log     *wal.Log
-	buffer  []byte
+	options        Options
+	log            *wal.Log
+	buffer         []byte
+	summarizer     summarizer
+	isFormatRaised bool
+	// appliedFile is nil if it could not be opened.
+	appliedFile vfs.File
+	// keptRecord is the record being written, once KeepDropped has been called for it.
+	keptRecord *wire.Record
 	// spans describes the records from the first one with an entry after the checkpoint.
 	spans []span
 	// releaseBefore is the sequence for the next Maintain to release, or 0.
@@ -68,7 +78,7 @@ func Open(options Options) (*Disk, *wire.Record, error) {
 		return nil, nil, err
 	}
 	stored, err := d.replayWAL()
-	lost := errors.Is(err, codec.ErrCorrupt)
+	lost := errors.Is(err, bincodec.ErrCorrupt)
 	if lost {
 		options.Logger.Error("the WAL is damaged; this node votes once it has caught up from its peers", "error", err)
 		stored, err = d.replaceWAL()
@@ -83,15 +93,19 @@ func Open(options Options) (*Disk, *wire.Record, error) {
 	if err == nil {
 		err = d.checkStamp(stored, identity)
 	}
+	if err == nil {
+		err = d.recordLoss(stored)
+	}
 	if err != nil {
 		return nil, nil, errors.Join(err, d.Close())
 	}
+	d.openApplied(stored)
 	return d, stored, nil
 }
 
 func (d *Disk) joinPath(name string) string { return filepath.Join(d.options.Directory, name) }
 
-// WALDirectory returns the directory of the files that Write and StartWrite write.
+// WALDirectory returns the directory of the files that Write writes.
 func (d *Disk) WALDirectory() string { return d.joinPath(walName) }
 
 func (d *Disk) writeFirstRecord(stored *wire.Record, lost bool) error {
@@ -103,29 +117,31 @@ func (d *Disk) writeFirstRecord(stored *wire.Record, lost bool) error {
 }
 
 func (d *Disk) replayWAL() (stored *wire.Record, err error) {
-	stored, d.spans = &wire.Record{}, nil
+	stored, d.spans, d.summarizer = &wire.Record{}, nil, summarizer{}
 	d.releaseBefore.Store(0)
 	var lastSequence wal.Sequence
 	d.log, err = wal.Open(d.options.FS, d.WALDirectory(), d.options.WAL, func(sequence wal.Sequence, data []byte) error {
 		// The copy lets the content of a whole WAL file be freed.
 		record, err := wire.DecodeRecord(slices.Clone(data))
-		if errors.Is(err, codec.ErrMalformed) {
-			return fmt.Errorf("%w: record %d: %w", codec.ErrCorrupt, sequence, err)
+		if errors.Is(err, bincodec.ErrMalformed) {
+			return fmt.Errorf("%w: record %d: %w", bincodec.ErrCorrupt, sequence, err)
 		} else if err != nil {
 			return err
 		}
 		lastSequence = sequence
 		foldRecord(stored, record)
+		d.summarizer.addRecord(record)
 		d.trackRecord(sequence, record)
-		if record.State != nil {
-			return d.checkOwner(record.State.Realm, record.State.Node)
+		if record.State == nil {
+			return nil
 		}
-		return nil
+		d.summarizer.summary.LastEntry = cmp.Or(record.State.LastEntry, d.summarizer.summary.LastEntry)
+		return d.checkOwner(record.State.Realm, record.State.Node)
 	})
 	if err != nil || lastSequence == 0 {
 		return stored, err
 	}
-	if err := checkFold(stored); err != nil {
+	if err := checkFold(stored, d.summarizer.summary.LastEntry.Index); err != nil {
 		return nil, errors.Join(err, d.log.Close())
 	}
 	return stored, nil
@@ -161,22 +177,28 @@ func foldRecord(stored, record *wire.Record) {
 }
 
 // checkFold detects missing files at the start of the WAL, which the WAL itself takes for released ones.
-func checkFold(stored *wire.Record) error {
+// The parameter writtenIndex is the last index of the log when the last record was written.
+func checkFold(stored *wire.Record, writtenIndex uint64) error {
 	var checkpointIndex uint64
 	if stored.Checkpoint != nil {
 		checkpointIndex = stored.Checkpoint.Index
 	}
 	lastIndex := checkpointIndex
 	for _, entry := range stored.Entries {
-		if lastIndex++; entry.GetIndex() != lastIndex {
-			return fmt.Errorf("%w: the WAL lacks Raft entry %d", codec.ErrCorrupt, lastIndex)
+		lastIndex++
+		if entry.GetIndex() != lastIndex {
+			return fmt.Errorf("%w: the WAL lacks Raft entry %d", bincodec.ErrCorrupt, lastIndex)
 		}
 	}
+	// If no entry followed those of a missing file, there is no gap.
+	if writtenIndex > lastIndex {
+		return fmt.Errorf("%w: the WAL lacks Raft entries %d to %d", bincodec.ErrCorrupt, lastIndex+1, writtenIndex)
+	}
 	if commit := stored.HardState.Commit; commit < checkpointIndex || commit > lastIndex {
-		return fmt.Errorf("%w: commit index %d is outside the WAL's range [%d, %d]", codec.ErrCorrupt, commit, checkpointIndex, lastIndex)
+		return fmt.Errorf("%w: commit index %d is outside the WAL's range [%d, %d]", bincodec.ErrCorrupt, commit, checkpointIndex, lastIndex)
 	}
 	if stored.State == nil {
-		return fmt.Errorf("%w: the WAL has no state record", codec.ErrCorrupt)
+		return fmt.Errorf("%w: the WAL has no state record", bincodec.ErrCorrupt)
 	}
 	return nil
 }
@@ -184,29 +206,34 @@ func checkFold(stored *wire.Record) error {
 // Write makes record durable with one write and one sync. After syscall.ENOSPC
 // it may be repeated. Any other error is permanent, and the process must end.
 func (d *Disk) Write(record *wire.Record) error {
-	sequence, err := d.log.Write(d.encodeRecord(record))
-	return d.finishWrite(record, sequence, err)
-}
-
-// StartWrite is Write without blocking, as wal.Log.StartWrite describes.
-func (d *Disk) StartWrite(writer wal.AsyncWriter, record *wire.Record, done func(error)) {
-	d.log.StartWrite(writer, d.encodeRecord(record), func(sequence wal.Sequence, err error) { done(d.finishWrite(record, sequence, err)) })
-}
-
-func (d *Disk) encodeRecord(record *wire.Record) []byte {
-	data := wire.AppendRecord(d.buffer[:0], record)
-	if cap(data) <= maxRetainedBuffer {
-		d.buffer = data
+	if !record.Dropped.IsEmpty() && record != d.keptRecord && d.options.KeepDropped != nil {
+		d.keptRecord = record
+		d.options.KeepDropped(record.Dropped)
 	}
-	return data
-}
-
-func (d *Disk) finishWrite(record *wire.Record, sequence wal.Sequence, err error) error {
+	sequence, err := d.log.Write(d.encodeRecord(record))
 	if err != nil {
 		return fmt.Errorf("write the Raft WAL: %w", err)
 	}
+	d.keptRecord = nil
 	d.trackRecord(sequence, record)
 	return nil
+}
+
+func (d *Disk) encodeRecord(record *wire.Record) wal.Record {
+	d.summarizer.addRecord(record)
+	encoded := *record
+	if record.State != nil {
+		encoded.State = new(*record.State)
+		encoded.State.LastEntry = d.summarizer.summary.LastEntry
+	}
+	data := wire.AppendRecord(d.buffer[:0], &encoded)
+	if cap(data) <= maxRetainedBuffer {
+		d.buffer = data
+	}
+	if d.isFormatRaised {
+		d.log.UpgradeFormat()
+	}
+	return wal.Record{Data: data, Summary: d.summarizer.encodeSummary()}
 }
 
 func (d *Disk) trackRecord(sequence wal.Sequence, record *wire.Record) {
@@ -218,6 +245,10 @@ func (d *Disk) trackRecord(sequence wal.Sequence, record *wire.Record) {
 			d.recovered.Store(true)
 		}
 		d.damaged = record.State.Damage != 0
+		if record.State.Membership.Format >= format.V2 {
+			// From now on, no node of the realm can return to a release without that format.
+			d.isFormatRaised = true
+		}
 	}
 	if record.Checkpoint == nil {
 		return
@@ -256,5 +287,13 @@ func (d *Disk) Maintain() error {
 	return nil
 }
 
+// CheckFiles is wal.Log.CheckFiles.
+func (d *Disk) CheckFiles() (isTouched bool, err error) { return d.log.CheckFiles() }
+
 // Close closes the files. It must not run concurrently with any other method.
-func (d *Disk) Close() error { return d.log.Close() }
+func (d *Disk) Close() error {
+	if d.appliedFile != nil {
+		_ = d.appliedFile.Close()
+	}
+	return d.log.Close()
+}

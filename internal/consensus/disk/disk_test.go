@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
-	"github.com/kolvana/realmlog/internal/storage/wal"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/log/wal"
 )
 
 const entryCount = 39
@@ -31,10 +31,12 @@ func writeHistory(fs vfs.FS) (durableIndex uint64, err error) {
 			HardState: wire.HardState{Term: 1, Commit: index},
 			Entries:   []*raftpb.Entry{{Index: new(index), Term: new(uint64(1)), Data: make([]byte, 600)}},
 		}
-		if stored.State.RealmID = (uuid.UUID{1}); index%10 == 0 {
+		stored.State.RealmID = (uuid.UUID{1})
+		if index%10 == 0 {
 			record.State, record.Checkpoint = stored.State, &wire.Checkpoint{Index: index - 5, Term: 1}
 		}
-		if err = d.Write(record); err == nil {
+		err = d.Write(record)
+		if err == nil {
 			durableIndex, err = index, d.Maintain()
 		}
 	}
@@ -59,7 +61,8 @@ func TestPowerLossAtEveryOperationKeepsDurableEntriesWithoutDamage(t *testing.T)
 	for crashPoint, err := 0, errors.ErrUnsupported; err != nil; crashPoint++ {
 		fs, operationCount := vfs.NewMemory(), 0
 		fs.SetHook(func(vfs.Operation, string) error {
-			if operationCount++; operationCount > crashPoint {
+			operationCount++
+			if operationCount > crashPoint {
 				return errors.New("power loss")
 			}
 			return nil
@@ -125,10 +128,61 @@ func TestRecordOfALaterReleaseIsRefusedAndKept(t *testing.T) {
 	fs := newWrittenFS(t)
 	d, _, err := Open(newOptions(fs))
 	require.NoError(t, err)
-	_, err = d.log.Write([]byte{200})
+	_, err = d.log.Write(wal.Record{Data: []byte{200}})
 	require.NoError(t, err)
 	for range 2 {
 		_, _, err = Open(newOptions(fs))
-		require.ErrorIs(t, err, codec.ErrNewerFormat)
+		require.ErrorIs(t, err, bincodec.ErrNewerFormat)
+	}
+}
+
+// writeEntryAndCheckpoint appends an entry, and then a checkpoint below it in a new file. It returns the names from before that file.
+func writeEntryAndCheckpoint(t *testing.T, fs vfs.FS) (d *Disk, stored *wire.Record, earlierNames []string) {
+	d, stored, err := Open(newOptions(fs))
+	require.NoError(t, err)
+	lastEntry := &raftpb.Entry{Index: new(uint64(entryCount + 1)), Term: new(uint64(1)), Data: make([]byte, 2000)}
+	require.NoError(t, d.Write(&wire.Record{HardState: stored.HardState, Entries: []*raftpb.Entry{lastEntry}}))
+	earlierNames, err = fs.List("/raft/wal")
+	require.NoError(t, err)
+	checkpoint := &wire.Checkpoint{Index: entryCount, Term: 1, Manifest: make([]byte, 300)}
+	require.NoError(t, d.Write(&wire.Record{HardState: stored.HardState, State: stored.State, Checkpoint: checkpoint}))
+	return d, stored, earlierNames
+}
+
+func removeWALFiles(t *testing.T, fs vfs.FS, names []string) {
+	for _, name := range names {
+		if name != "progress" {
+			require.NoError(t, fs.Remove("/raft/wal/"+name))
+		}
+	}
+}
+
+func TestDeletedFileWithTheLastEntryIsReportedAlthoughACheckpointFollows(t *testing.T) {
+	fs := newWrittenFS(t)
+	d, _, earlierNames := writeEntryAndCheckpoint(t, fs)
+	require.NoError(t, d.Close())
+	require.Zero(t, loadStored(t, fs).State.Damage)
+
+	removeWALFiles(t, fs, earlierNames)
+	require.Equal(t, wire.DamageCorrupt, loadStored(t, fs).State.Damage)
+}
+
+func TestDeletedFileWithTheLastEntryIsReportedAfterATornWrite(t *testing.T) {
+	fs := newWrittenFS(t)
+	d, stored, earlierNames := writeEntryAndCheckpoint(t, fs)
+	fs.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationSync {
+			return errors.New("power loss")
+		}
+		return nil
+	})
+	// This record overwrites the summary, and spans two sectors.
+	checkpoint := &wire.Checkpoint{Index: entryCount, Term: 1, Manifest: make([]byte, 100)}
+	require.Error(t, d.Write(&wire.Record{HardState: stored.HardState, State: stored.State, Checkpoint: checkpoint}))
+	for seed := range uint64(20) {
+		crashed := fs.Crash(rand.New(rand.NewPCG(seed, 0)))
+		require.Zero(t, loadStored(t, crashed.Clone()).State.Damage, "seed %d", seed)
+		removeWALFiles(t, crashed, earlierNames)
+		require.Equal(t, wire.DamageCorrupt, loadStored(t, crashed).State.Damage, "seed %d", seed)
 	}
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 const (
@@ -36,17 +36,17 @@ func (d *Disk) checkOwner(realm, node string) error {
 func (d *Disk) checkIdentity() (identityStatus, error) {
 	data, err := vfs.SalvageFile(d.options.FS, d.joinPath(identityName))
 	if err == nil {
-		data, err = codec.DecodeEnvelope(data, identityVersion)
+		data, err = bincodec.DecodeEnvelope(data, identityVersion)
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return identityMissing, nil
-	case errors.Is(err, codec.ErrCorrupt), errors.Is(err, vfs.ErrUnreadable):
+	case errors.Is(err, bincodec.ErrCorrupt), errors.Is(err, vfs.ErrUnreadable):
 		return identityCorrupt, nil
 	case err != nil:
 		return 0, fmt.Errorf("read %s: %w", d.joinPath(identityName), err)
 	}
-	reader := codec.NewReader(data)
+	reader := bincodec.NewReader(data)
 	return identityValid, d.checkOwner(reader.Text(), reader.Text())
 }
 
@@ -55,8 +55,8 @@ func (d *Disk) checkIdentity() (identityStatus, error) {
 func (d *Disk) checkStamp(stored *wire.Record, identity identityStatus) error {
 	path := d.joinPath(identityName)
 	if identity != identityValid {
-		content := codec.AppendBytes(codec.AppendBytes(nil, d.options.Realm), d.options.Node)
-		if err := vfs.WriteFileAtomic(d.options.FS, path, codec.EncodeEnvelope(identityVersion, content)); err != nil {
+		content := bincodec.AppendBytes(bincodec.AppendBytes(nil, d.options.Realm), d.options.Node)
+		if err := vfs.WriteFileAtomic(d.options.FS, path, bincodec.EncodeEnvelope(identityVersion, content)); err != nil {
 			return err
 		}
 	}
@@ -67,10 +67,10 @@ func (d *Disk) checkStamp(stored *wire.Record, identity identityStatus) error {
 	// The new stamp and the flag reach the WAL together, in the next State.
 	state, current := stored.State, fmt.Sprintf("%d:%d", stamp.Inode, stamp.BirthNanos)
 	if state.Stamp != current {
-		state.Stamp, state.Prepared = current, nil
+		state.Stamp = current
+		markDamage(state, wire.DamageCopy)
 		if state.RealmID != uuid.Nil {
 			d.options.Logger.Warn("the data directory is a copy and may be old; this node votes once its peers have verified it")
-			state.Damage |= wire.DamageCopy
 		}
 	}
 	return nil

@@ -16,16 +16,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
-	"github.com/kolvana/realmlog/internal/notify"
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
 const (
 	// Channel is the transport channel of both connections.
 	Channel transport.Channel = "raft"
-	// receiveTimeout is the silence after which an accepted connection is closed.
+	// receiveTimeout is the idle time after which an accepted connection is closed.
 	receiveTimeout  = 10 * time.Minute
 	readBufferBytes = 16 << 10
 )
@@ -147,7 +147,7 @@ func (m *Mesh) serveConnection(_ context.Context, conn *transport.Conn) {
 	defer context.AfterFunc(m.ctx, func() { _ = conn.Close() })()
 	m.endBackoff(conn.Remote.Node)
 	err := m.receiveFrames(conn, conn.Remote.Node)
-	if errors.Is(err, codec.ErrMalformed) || errors.Is(err, codec.ErrNewerFormat) {
+	if errors.Is(err, bincodec.ErrMalformed) || errors.Is(err, bincodec.ErrNewerFormat) {
 		slog.Warn("closing a Raft connection", "peer", conn.Remote.Node, "error", err)
 	}
 }
@@ -156,7 +156,7 @@ func (m *Mesh) receiveFrames(conn net.Conn, from string) error {
 	reader := bufio.NewReaderSize(conn, readBufferBytes)
 	_ = conn.SetDeadline(time.Now().Add(receiveTimeout))
 	for {
-		frame, err := codec.ReadFrame(reader, nil, m.config.MaxMessageBytes)
+		frame, err := bincodec.ReadFrame(reader, nil, m.config.MaxMessageBytes)
 		if err != nil {
 			return err
 		}

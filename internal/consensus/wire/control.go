@@ -6,6 +6,8 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus/realmclock"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 // Control is an infrequent message. One field is set.
@@ -36,6 +38,10 @@ type Answer struct {
 	ProbeSentAt time.Duration `json:"probe_sent_at"`
 	Nonce       uint64        `json:"nonce"`
 	WallMicros  int64         `json:"wall_us"`
+	// Formats are the versions that the node supports.
+	Formats format.Range `json:"formats,omitzero"`
+	// Clock is the node's copy of the realm clock, if that is running.
+	Clock *realmclock.Report `json:"clock,omitempty"`
 	// RegisteredEpoch is the prober's epoch on this node's disk.
 	RegisteredEpoch uint64 `json:"registered_epoch"`
 	// Witnessed is the latest version that this node has seen of the prober's disk.
@@ -44,6 +50,12 @@ type Answer struct {
 	// LastIndex and LastTerm identify the last entry received, durable or not.
 	LastIndex uint64 `json:"last_index"`
 	LastTerm  uint64 `json:"last_term"`
+	// HasLeader means that the node knows a leader of Term.
+	HasLeader bool `json:"has_leader,omitempty"`
+	// SuffixDamage is the node's Damage if all of it is within the constant SuffixDamage.
+	SuffixDamage Damage `json:"suffix_damage,omitempty"`
+	// IsTaskStalled asks the leader for an optional Snapshot.
+	IsTaskStalled bool `json:"is_task_stalled,omitempty"`
 	// InstallIndex is the index of the snapshot that the node is installing.
 	InstallIndex uint64        `json:"install_index,omitempty"`
 	SyncLatency  time.Duration `json:"sync_latency"`
@@ -54,48 +66,51 @@ type Answer struct {
 	// Membership is present if it is newer than the prober's.
 	Membership *Membership `json:"membership,omitempty"`
 	// Prepared and ConfiguredNames are set by a node without a realm: the realm
-	// ID of the Founding on its disk, and the sorted names in its configuration.
+	// ID of the Bootstrap on its disk, and the sorted names in its configuration.
 	Prepared        uuid.UUID `json:"prepared,omitzero"`
 	ConfiguredNames []string  `json:"configured_names,omitempty"`
 }
 
 // Snapshot is the leader's offer of its checkpoint to a follower that is behind its log.
 type Snapshot struct {
+	// IsOptional marks the reply to Answer.IsTaskStalled.
+	IsOptional bool `json:"is_optional,omitempty"`
+
 	Term       uint64     `json:"term"`
 	Checkpoint Checkpoint `json:"checkpoint"`
 }
 
-// Founding is the initial state of a realm.
-type Founding struct {
+// Bootstrap is the initial state of a realm.
+type Bootstrap struct {
 	RealmID    uuid.UUID  `json:"realm_id"`
 	RequestID  uint64     `json:"request_id"`
 	Checkpoint Checkpoint `json:"checkpoint"`
 }
 
-// Prepare asks an empty node to store Founding. It is conditional on the
-// receiver's boot nonce and on the founding that it replaces.
+// Prepare asks an empty node to store Bootstrap. It is conditional on the
+// receiver's boot nonce and on the bootstrap that it replaces.
 type Prepare struct {
-	Nonce    uint64    `json:"nonce"`
-	Replaces uuid.UUID `json:"replaces"`
-	Founding Founding  `json:"founding"`
+	Nonce     uint64    `json:"nonce"`
+	Replaces  uuid.UUID `json:"replaces"`
+	Bootstrap Bootstrap `json:"founding"`
 }
 
 // Operation is the kind of a Request.
 type Operation string
 
-// Operations.
+// Operations. Their values are part of the peer protocol.
 const (
-	OperationFound   Operation = "found"
-	OperationAdd     Operation = "add"
-	OperationPromote Operation = "promote"
-	OperationRemove  Operation = "remove"
+	OperationBootstrap Operation = "found"
+	OperationAdd       Operation = "add"
+	OperationPromote   Operation = "promote"
+	OperationRemove    Operation = "remove"
 )
 
-// Request asks the coordinator to found the realm, or the leader to change its membership.
+// Request asks the coordinator to bootstrap the realm, or the leader to change its membership.
 type Request struct {
 	ID        uint64    `json:"id"`
 	Operation Operation `json:"operation"`
-	// Manifest is the initial snapshot of OperationFound.
+	// Manifest is the initial snapshot of OperationBootstrap.
 	Manifest []byte     `json:"manifest,omitempty"`
 	Member   api.Member `json:"member,omitzero"`
 	// A membership change is conditional on Term and MembershipIndex.

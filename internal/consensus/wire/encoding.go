@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -8,18 +10,21 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
-// formatVersion is the first byte of every message, WAL record and entry payload.
+// formatVersion is the first byte of every message and WAL record.
 const formatVersion = 1
 
-func readVersion(reader *codec.Reader) error {
-	switch version := reader.Byte(); {
+func readVersion(reader *bincodec.Reader) error { return checkVersion(reader.Byte(), formatVersion) }
+
+func checkVersion[Version ~uint8](version, maxVersion Version) error {
+	switch {
 	case version == 0:
-		return codec.ErrMalformed
-	case version > formatVersion:
-		return fmt.Errorf("%w: consensus format version %d, supported %d", codec.ErrNewerFormat, version, formatVersion)
+		return bincodec.ErrMalformed
+	case version > maxVersion:
+		return fmt.Errorf("%w: consensus format version %d, supported %d", bincodec.ErrNewerFormat, version, maxVersion)
 	}
 	return nil
 }
@@ -31,7 +36,7 @@ func appendUvarints(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
-func readUint64(reader *codec.Reader) uint64 {
+func readUint64(reader *bincodec.Reader) uint64 {
 	if raw := reader.Raw(8); raw != nil {
 		return binary.LittleEndian.Uint64(raw)
 	}
@@ -48,7 +53,7 @@ func encodeJSON(value any) []byte {
 
 func decodeJSON(data []byte, value any) error {
 	if err := json.Unmarshal(data, value); err != nil {
-		return fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+		return fmt.Errorf("%w: %w", bincodec.ErrMalformed, err)
 	}
 	return nil
 }
@@ -58,10 +63,10 @@ func appendOptional[T any](buffer []byte, value *T) []byte {
 	if value == nil {
 		return append(buffer, 0)
 	}
-	return codec.AppendBytes(buffer, encodeJSON(value))
+	return bincodec.AppendBytes(buffer, encodeJSON(value))
 }
 
-func readOptional[T any](reader *codec.Reader) *T {
+func readOptional[T any](reader *bincodec.Reader) *T {
 	data := reader.Bytes()
 	if len(data) == 0 {
 		return nil
@@ -73,13 +78,23 @@ func readOptional[T any](reader *codec.Reader) *T {
 	return value
 }
 
-// EncodeMembers returns the context of a Raft configuration change that results in members.
-func EncodeMembers(members []Member) []byte { return encodeJSON(members) }
+// EncodeMembership returns the context of a Raft configuration change that results in the Members and
+// Format of membership. In format.V1 it is an array. A release that expects one stops at a later version.
+func EncodeMembership(membership Membership) []byte {
+	if membership.Format < format.V2 {
+		return encodeJSON(membership.Members)
+	}
+	return encodeJSON(membership)
+}
 
-// DecodeMembers reverses EncodeMembers.
-func DecodeMembers(data []byte) (members []Member, err error) {
-	err = decodeJSON(data, &members)
-	return members, err
+// DecodeMembership reverses EncodeMembership.
+func DecodeMembership(data []byte) (membership Membership, err error) {
+	if bytes.HasPrefix(data, []byte("{")) {
+		err = decodeJSON(data, &membership)
+	} else {
+		err = decodeJSON(data, &membership.Members)
+	}
+	return membership, cmp.Or(err, checkVersion(membership.FormatVersion(), format.Newest))
 }
 
 // EstimateEntryBytes returns the approximate length of the encoding of entries.
@@ -99,12 +114,12 @@ func appendEntries(buffer []byte, entries []*raftpb.Entry) []byte {
 	}
 	for _, entry := range entries {
 		buffer = binary.AppendUvarint(buffer, entry.GetTerm())
-		buffer = codec.AppendBytes(append(buffer, byte(entry.GetType())), entry.GetData())
+		buffer = bincodec.AppendBytes(append(buffer, byte(entry.GetType())), entry.GetData())
 	}
 	return buffer
 }
 
-func readEntries(reader *codec.Reader) []*raftpb.Entry {
+func readEntries(reader *bincodec.Reader) []*raftpb.Entry {
 	count := reader.Count()
 	if count == 0 {
 		return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 // NodeID returns the Raft ID of the node name. It lies in [2^62, 2^63), away from the reserved IDs.
@@ -19,7 +20,7 @@ func NodeID(name string) uint64 { return xxh3.HashString(name)>>2 | 1<<62 }
 // Member is a node of a realm.
 type Member struct {
 	api.Member
-	// Added is false for a founding member.
+	// Added is false for an initial member.
 	Added bool `json:"added,omitempty"`
 }
 
@@ -29,7 +30,14 @@ type Membership struct {
 	Index   uint64   `json:"index"`
 	Term    uint64   `json:"term"`
 	Members []Member `json:"members"`
+	// Format is the realm's format version, which all Members support. It may be 0 for format.V1.
+	Format format.Version `json:"format,omitempty"`
+	// TimeMicros is the realm clock when a leader proposed the change. It is 0 in format.V1.
+	TimeMicros int64 `json:"time_us,omitempty"`
 }
+
+// FormatVersion returns the realm's format version.
+func (m Membership) FormatVersion() format.Version { return max(m.Format, format.V1) }
 
 // Find returns the member called name.
 func (m Membership) Find(name string) (Member, bool) {
@@ -97,15 +105,29 @@ func (e Epochs) With(id, epoch uint64) Epochs {
 	return append(others, NodeEpoch{ID: id, Epoch: epoch})
 }
 
-// DiskVersion orders the states of one node's disk. It advances with every WAL
-// write of a confirmed node, so a peer that has seen a later one proves a rollback.
+// DiskVersion orders the states of one node's disk. It advances with every WAL write of a confirmed
+// node and with every new boot epoch, so a peer that has seen a later one proves a rollback.
 type DiskVersion struct {
 	// Epoch is the last boot epoch in which the node was confirmed.
-	Epoch      uint64 `json:"epoch"`
-	WriteCount uint64 `json:"write_count"`
+	Epoch uint64 `json:"epoch"`
+	// Counter advances by confirmedWriteStep for a write, and by 1 for a registration.
+	Counter uint64 `json:"write_count"`
+}
+
+// confirmedWriteStep is large, so that the registrations of a rolled-back node do not reach the version of a lost write.
+const confirmedWriteStep = 1 << 10
+
+// NextForWrite returns the version after a write of a node that is confirmed in epoch.
+func (v DiskVersion) NextForWrite(epoch uint64) DiskVersion {
+	return DiskVersion{Epoch: epoch, Counter: v.Counter + confirmedWriteStep}
+}
+
+// NextForRegistration returns the version after the write of a new boot epoch.
+func (v DiskVersion) NextForRegistration() DiskVersion {
+	return DiskVersion{Epoch: v.Epoch, Counter: v.Counter + 1}
 }
 
 // After reports whether v is later than other.
 func (v DiskVersion) After(other DiskVersion) bool {
-	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.WriteCount > other.WriteCount
+	return v.Epoch > other.Epoch || v.Epoch == other.Epoch && v.Counter > other.Counter
 }

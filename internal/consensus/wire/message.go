@@ -6,7 +6,7 @@ import (
 	"github.com/google/uuid"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 )
 
 // Flags describe the sender of a message.
@@ -85,7 +85,7 @@ func (m *Message) EstimateBytes() int {
 // AppendMessage appends the encoding of message.
 func AppendMessage(buffer []byte, message *Message) []byte {
 	buffer = append(append(buffer, formatVersion, byte(message.Flags)), message.RealmID[:]...)
-	buffer = appendUvarints(buffer, message.Version.Epoch, message.Version.WriteCount, uint64(len(message.Epochs)))
+	buffer = appendUvarints(buffer, message.Version.Epoch, message.Version.Counter, uint64(len(message.Epochs)))
 	for _, item := range message.Epochs {
 		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, item.ID), item.Epoch)
 	}
@@ -93,7 +93,7 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 	case message.Raft != nil:
 		return appendRaftMessage(append(buffer, kindRaft), message.Raft)
 	case message.Forward != nil:
-		return codec.AppendBytes(binary.AppendUvarint(append(buffer, kindForward), message.Forward.Term), message.Forward.Batch)
+		return bincodec.AppendBytes(binary.AppendUvarint(append(buffer, kindForward), message.Forward.Term), message.Forward.Batch)
 	default:
 		return appendOptional(append(buffer, kindControl), message.Control)
 	}
@@ -101,13 +101,13 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 
 // DecodeMessage reverses AppendMessage.
 func DecodeMessage(data []byte) (Message, error) {
-	reader := codec.NewReader(data)
+	reader := bincodec.NewReader(data)
 	if err := readVersion(reader); err != nil {
 		return Message{}, err
 	}
 	message := Message{Header: Header{Flags: Flags(reader.Byte())}}
 	copy(message.RealmID[:], reader.Raw(len(message.RealmID)))
-	message.Version = DiskVersion{Epoch: reader.Uvarint(), WriteCount: reader.Uvarint()}
+	message.Version = DiskVersion{Epoch: reader.Uvarint(), Counter: reader.Uvarint()}
 	message.Epochs = make(Epochs, reader.Count())
 	for index := range message.Epochs {
 		message.Epochs[index] = NodeEpoch{ID: readUint64(reader), Epoch: reader.Uvarint()}
@@ -127,12 +127,12 @@ func DecodeMessage(data []byte) (Message, error) {
 }
 
 func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {
-	buffer = codec.AppendBool(append(buffer, byte(message.GetType())), message.GetReject())
+	buffer = bincodec.AppendBool(append(buffer, byte(message.GetType())), message.GetReject())
 	buffer = appendUvarints(buffer, message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint())
-	return appendEntries(codec.AppendBytes(buffer, message.GetContext()), message.GetEntries())
+	return appendEntries(bincodec.AppendBytes(buffer, message.GetContext()), message.GetEntries())
 }
 
-func readRaftMessage(reader *codec.Reader) *raftpb.Message {
+func readRaftMessage(reader *bincodec.Reader) *raftpb.Message {
 	// One allocation holds the message and the values that its fields point to.
 	cell := &struct {
 		message                                  raftpb.Message

@@ -9,14 +9,15 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 var (
 	sampleEntries    = []*raftpb.Entry{{Index: new(uint64(8)), Term: new(uint64(2)), Data: []byte("a")}, {Index: new(uint64(9)), Term: new(uint64(3))}}
 	sampleMembers    = []Member{{Member: api.Member{Name: "a", PeerAddress: "a:1", Learner: true}, Added: true}}
 	sampleCheckpoint = Checkpoint{Index: 7, Term: 2, Manifest: []byte("m"), Membership: Membership{Index: 1, Members: sampleMembers}}
-	sampleHeader     = Header{RealmID: uuid.UUID{1}, Flags: FlagConfirmed, Version: DiskVersion{Epoch: 2, WriteCount: 300}, Epochs: Epochs{{ID: NodeID("a"), Epoch: 2}}}
+	sampleHeader     = Header{RealmID: uuid.UUID{1}, Flags: FlagConfirmed, Version: DiskVersion{Epoch: 2, Counter: 300}, Epochs: Epochs{{ID: NodeID("a"), Epoch: 2}}}
 )
 
 // fuzzRoundTrip checks that seeds are reproduced exactly, and that whatever else decodes has a stable encoding.
@@ -25,10 +26,10 @@ func fuzzRoundTrip(f *testing.F, reencode func([]byte) ([]byte, error), seeds ..
 		encoded, err := reencode(seed)
 		require.NoError(f, err)
 		require.Equal(f, seed, encoded)
-		_, err = reencode(append([]byte{formatVersion + 1}, seed[1:]...))
-		require.ErrorIs(f, err, codec.ErrNewerFormat)
+		_, err = reencode(append([]byte{byte(format.Newest) + 1}, seed[1:]...))
+		require.ErrorIs(f, err, bincodec.ErrNewerFormat)
 		_, err = reencode(seed[:len(seed)-1])
-		require.ErrorIs(f, err, codec.ErrMalformed)
+		require.ErrorIs(f, err, bincodec.ErrMalformed)
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -67,23 +68,23 @@ func FuzzDecodeRecord(f *testing.F) {
 }
 
 func FuzzDecodePayload(f *testing.F) {
-	barrier := AppendBatchHeader(AppendPayloadHeader(nil, time.UnixMicro(1_800_000_000_000_001)), Batch{Proposer: 7, Sequence: 1})
+	barrier := AppendBatchHeader(AppendPayloadHeader(nil, format.Newest, time.UnixMicro(1_800_000_000_000_001)), Batch{Proposer: 7, Sequence: 1})
 	fuzzRoundTrip(f, func(data []byte) ([]byte, error) {
 		_, _ = DecodeBatch(data)
 		payload, err := DecodePayload(data)
 		if err != nil {
 			return nil, err
 		}
-		encoded, commands := AppendPayloadHeader(nil, payload.Time), payload.Commands
+		encoded, commands := AppendPayloadHeader(nil, payload.Format, payload.Time), payload.Commands
 		for _, batch := range payload.Batches {
 			encoded = AppendBatchHeader(encoded, batch)
 			for _, command := range commands[:batch.CommandCount] {
-				encoded = codec.AppendBytes(encoded, command)
+				encoded = bincodec.AppendBytes(encoded, command)
 			}
 			commands = commands[batch.CommandCount:]
 		}
 		return encoded, nil
-	}, codec.AppendBytes(AppendBatchHeader(barrier, Batch{Proposer: 9, Sequence: 4, CommandCount: 1}), "command"))
+	}, bincodec.AppendBytes(AppendBatchHeader(barrier, Batch{Proposer: 9, Sequence: 4, CommandCount: 1}), "command"))
 }
 
 func TestRaftMessagesThatNoPeerSendsAreMalformed(t *testing.T) {
@@ -96,6 +97,6 @@ func TestRaftMessagesThatNoPeerSendsAreMalformed(t *testing.T) {
 		"gap before entries":   {Type: raftpb.MsgApp.Enum(), Term: term, Entries: sampleEntries},
 	} {
 		_, err := DecodeMessage(AppendMessage(nil, &Message{Raft: message}))
-		require.ErrorIs(t, err, codec.ErrMalformed, name)
+		require.ErrorIs(t, err, bincodec.ErrMalformed, name)
 	}
 }

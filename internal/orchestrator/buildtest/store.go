@@ -2,6 +2,7 @@
 package buildtest
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -12,10 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/store/machine"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // Store is an api.Store on the production state machine, in memory and without
@@ -25,12 +27,16 @@ type Store struct {
 	// Now gives the commit times.
 	Now func() time.Time
 
-	machine     *machine.Machine
+	machine     atomic.Pointer[machine.Machine]
 	changed     notify.Broadcaster
 	interceptor atomic.Pointer[Interceptor]
 	mutex       sync.Mutex
 	index       core.RaftIndex
 	status      api.Status
+	// realmID identifies the history, and appends has its commands for Restore.
+	realmID        string
+	bootstrappedAt time.Time
+	appends        []core.Entry
 }
 
 // Interceptor replaces Append. It may call commit at any time, or never.
@@ -38,11 +44,40 @@ type Interceptor func(appends []api.StreamAppend, commit func() ([]api.AppendRes
 
 // NewStore returns the store of a new realm.
 func NewStore(t testing.TB, realm string, now func() time.Time) *Store {
-	stateMachine, err := machine.Open(machine.Config{FS: vfs.NewMemory(), Directory: "/store", Realm: realm})
+	s := &Store{Realm: realm, Now: now, realmID: realm}
+	s.Restore(t, nil)
+	return s
+}
+
+// Backup is the appends of a realm's own log.
+type Backup []core.Entry
+
+// CreateBackup returns the appends so far.
+func (s *Store) CreateBackup() Backup {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.appends)
+}
+
+// Restore starts another history, which has the events of backup. It removes all mirrors. Nothing may use the store meanwhile.
+func (s *Store) Restore(t testing.TB, backup Backup) {
+	s.realmID += "+"
+	s.appends, s.bootstrappedAt = slices.Clone(backup), cmp.Or(s.bootstrappedAt, s.Now())
+	s.RemoveMirrors(t)
+}
+
+// RemoveMirrors lets AddMirror stand in for the resolution of a fork. Nothing may use the store meanwhile.
+func (s *Store) RemoveMirrors(t testing.TB) {
+	stateMachine, err := machine.Open(machine.Config{FS: vfs.NewMemory(), Directory: "/store", Realm: s.Realm})
 	require.NoError(t, err)
 	require.NoError(t, stateMachine.Restore(nil))
-	require.NoError(t, stateMachine.Apply([]core.Entry{{Index: 1, Time: now(), RealmID: realm}}))
-	return &Store{Realm: realm, Now: now, machine: stateMachine, index: 1, status: api.Status{Realm: realm}}
+	s.index, s.status = 0, api.Status{Realm: s.Realm, FormatVersion: int(format.Newest)}
+	for _, entry := range append([]core.Entry{{Time: s.bootstrappedAt, Format: format.Newest}}, s.appends...) {
+		s.index++
+		entry.Index, entry.RealmID = s.index, s.realmID
+		require.NoError(t, stateMachine.Apply([]core.Entry{entry}))
+	}
+	s.machine.Store(stateMachine)
 }
 
 // Intercept sets the interceptor of later appends; nil removes it.
@@ -58,15 +93,18 @@ func HasEventType(appends []api.StreamAppend, eventType string) bool {
 	return slices.ContainsFunc(appends, func(part api.StreamAppend) bool { return len(part.Events) > 0 && part.Events[0].Type == eventType })
 }
 
-func (s *Store) applyCommand(command []byte) (results []api.AppendResult, err error) {
+func (s *Store) applyCommand(command []byte, isAppend bool) (results []api.AppendResult, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer s.changed.Broadcast()
 	s.index++
 	proposal := machine.NewProposal(command, func(applied []api.AppendResult, refusal error) { results, err = applied, refusal })
-	entry := core.Entry{Index: s.index, Time: s.Now(), RealmID: s.Realm, Commands: [][]byte{command}, Proposals: []core.Proposal{proposal}}
-	if applyErr := s.machine.Apply([]core.Entry{entry}); applyErr != nil {
+	entry := core.Entry{Index: s.index, Time: s.Now(), RealmID: s.realmID, Commands: [][]byte{command}, Proposals: []core.Proposal{proposal}}
+	if applyErr := s.machine.Load().Apply([]core.Entry{entry}); applyErr != nil {
 		panic(applyErr)
+	}
+	if isAppend {
+		s.appends = append(s.appends, core.Entry{Time: entry.Time, Commands: entry.Commands})
 	}
 	return results, err
 }
@@ -76,7 +114,7 @@ func (s *Store) Append(_ context.Context, appends ...api.StreamAppend) ([]api.Ap
 	if err := machine.ValidateAppend(s.Realm, appends); err != nil {
 		return nil, err
 	}
-	commit := func() ([]api.AppendResult, error) { return s.applyCommand(machine.EncodeAppend(appends)) }
+	commit := func() ([]api.AppendResult, error) { return s.applyCommand(machine.EncodeAppend(appends), true) }
 	if interceptor := s.interceptor.Load(); interceptor != nil && *interceptor != nil {
 		return (*interceptor)(appends, commit)
 	}
@@ -86,7 +124,7 @@ func (s *Store) Append(_ context.Context, appends ...api.StreamAppend) ([]api.Ap
 // ReadStream implements api.Store.
 func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (page api.StreamPage, err error) {
 	if s.changed.WaitUntil(ctx, func() bool {
-		page, err = s.machine.View().ReadStream(request)
+		page, err = s.machine.Load().View().ReadStream(request)
 		return err != nil || !request.Wait || len(page.Events) > 0 || page.Sealed
 	}) != nil {
 		err = api.AsError(ctx.Err(), api.CodeUnavailable)
@@ -97,7 +135,7 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 // ReadEvents implements api.Store.
 func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (page api.EventPage, err error) {
 	if s.changed.WaitUntil(ctx, func() bool {
-		page, err = s.machine.View().ReadEvents(request)
+		page, err = s.machine.Load().View().ReadEvents(request)
 		return err != nil || !request.Wait || page.Cursor > request.After
 	}) != nil {
 		err = api.AsError(ctx.Err(), api.CodeUnavailable)
@@ -107,7 +145,7 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 
 // ListStreams implements api.Store.
 func (s *Store) ListStreams(_ context.Context, request api.ListStreamsRequest) (api.StreamList, error) {
-	return s.machine.View().ListStreams(request)
+	return s.machine.Load().View().ListStreams(request)
 }
 
 // Status implements api.Store.
@@ -121,7 +159,7 @@ func (s *Store) Status(context.Context) (api.Status, error) {
 func (s *Store) AddMirror(origin string, hasDirectLink bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.machine.DeclareOrigin(origin)
+	s.machine.Load().DeclareOrigin(origin)
 	s.status.Mirrors = append(s.status.Mirrors, api.MirrorStatus{Realm: origin})
 	if hasDirectLink {
 		s.status.Links = append(s.status.Links, api.LinkStatus{Realm: origin})
@@ -130,7 +168,7 @@ func (s *Store) AddMirror(origin string, hasDirectLink bool) {
 
 // UpdateMirror makes all events of origin readable here. Calls for one origin must not overlap.
 func (s *Store) UpdateMirror(t testing.TB, origin *Store) {
-	mirror, state, err := s.machine.ReconcileMirror(origin.Realm)
+	mirror, state, err := s.machine.Load().ReconcileMirror(origin.Realm)
 	require.NoError(t, err)
 	for page, err := range api.ReplayPages(context.Background(), origin, api.ReadEventsRequest{Realm: origin.Realm, After: api.Cursor(mirror.End())}) {
 		require.NoError(t, err)
@@ -139,7 +177,21 @@ func (s *Store) UpdateMirror(t testing.TB, origin *Store) {
 	mark, err := mirror.MarkAt(mirror.End())
 	require.NoError(t, err)
 	if mark != state.Watermark {
-		_, err = s.applyCommand(machine.EncodeWatermarks([]machine.Watermark{{Origin: origin.Realm, Previous: state.Watermark, Mark: mark}}))
+		_, err = s.applyCommand(machine.EncodeWatermarks([]machine.Watermark{{Origin: origin.Realm, Previous: state.Watermark, Mark: mark}}), false)
 		require.NoError(t, err)
+	}
+}
+
+// RecordContact makes the status show that origin has just reported the end of its log.
+func (s *Store) RecordContact(origin *Store) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.status.Mirrors = slices.Clone(s.status.Mirrors)
+	for index, mirror := range s.status.Mirrors {
+		if mirror.Realm == origin.Realm {
+			s.status.Mirrors[index] = api.MirrorStatus{
+				Realm: origin.Realm, Position: s.machine.Load().ReadablePosition(origin.Realm), SourcePosition: origin.machine.Load().View().Position(), LastContact: new(s.Now()),
+			}
+		}
 	}
 }

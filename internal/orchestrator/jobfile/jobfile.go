@@ -12,8 +12,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/yamlfile"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
-	"github.com/kolvana/realmlog/internal/yamlfile"
 )
 
 // unknownPublisher stands for the realm where a file will be applied. Only the
@@ -42,7 +42,8 @@ func parseDocuments(content []byte) (specs []*jobspec.Spec, err error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	for err == nil {
 		var root yaml.Node
-		if err = decoder.Decode(&root); err == nil {
+		err = decoder.Decode(&root)
+		if err == nil {
 			specs, err = appendJobs(specs, root.Content[0])
 		}
 	}

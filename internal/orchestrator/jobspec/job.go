@@ -5,7 +5,9 @@ package jobspec
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -24,7 +26,11 @@ type Spec struct {
 	api.Job
 	Pattern *partition.Pattern
 	// Ticks is nil if the job has no schedule.
-	Ticks *Ticks
+	Ticks   *Ticks
+	Sources []*Source
+	// remoteInputs is compiled at its first use.
+	remoteInputs     []remoteInput
+	remoteInputsOnce sync.Once
 }
 
 // FieldError says which key of a definition is invalid.
@@ -85,34 +91,19 @@ func CompileNext(job api.Job, earlier []*Spec, publisher string) (*Spec, error) 
 	return spec, nil
 }
 
-// ExpandInputs returns the declared inputs of the partition of realm that has the given variable values.
-func (s *Spec) ExpandInputs(realm string, values map[string]string) ([]string, error) {
-	var inputs []string
-	for _, template := range s.Inputs {
-		names, err := parseInput(template, realm, values)
-		if err != nil {
-			return nil, err
-		}
-		for index := range names.Len() {
-			inputs = append(inputs, names.At(index))
-		}
-		if len(inputs) > api.MaxRunInputs {
-			return nil, api.Errorf(api.CodeInvalidArgument, "the job has more than %d inputs", api.MaxRunInputs)
-		}
+// TimeZone returns the time zone of the job's schedule, or "" if it has no schedule.
+func (s *Spec) TimeZone() string {
+	if s.Ticks == nil {
+		return ""
 	}
-	return inputs, nil
+	return s.Ticks.location.String()
 }
 
-func parseInput(template, realm string, values map[string]string) (partition.Range, error) {
-	text, err := partition.Substitute(template, values)
-	if err != nil {
-		return partition.Range{}, api.AsError(err, api.CodeInvalidArgument)
-	}
-	text, isRemote := strings.CutPrefix(text, "@")
-	if !isRemote {
-		text = realm + "/" + text
-	}
-	return partition.ParseRange(text, api.MaxRunInputs)
+// HasZonedRange reports whether the job uses the range syntax for time zones, which needs format version 2.
+func (s *Spec) HasZonedRange() bool {
+	return s.Schedule != nil && partition.HasZone(s.Schedule.Partition) || slices.ContainsFunc(s.ListInputTemplates(), func(template string) bool {
+		return partition.HasZone(strings.TrimPrefix(template, "@")) || strings.Contains(template, partition.OffsetVerb)
+	})
 }
 
 // ComputeRetryDelay returns the delay after the failure of attempt, or false if it is the last one.

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"strings"
 	"time"
-	_ "time/tzdata" // A node must evaluate schedules on a system without a time zone database.
 
 	cron "github.com/netresearch/go-cron"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+	"github.com/kolvana/realmlog/internal/orchestrator/timezone"
 )
 
 const (
@@ -41,13 +41,13 @@ func (v *validator) compileSchedule(definition api.Schedule, pattern *partition.
 	ticks := &Ticks{definition: definition}
 	v.recordError("schedule.cron", ticks.parseCron())
 	var err error
-	if ticks.location, err = time.LoadLocation(definition.TimeZone); err != nil || definition.TimeZone == "Local" {
-		v.recordError("schedule.time_zone", fmt.Errorf("%.100q is not an IANA time zone such as Europe/Amsterdam", definition.TimeZone))
-	}
+	ticks.location, err = timezone.Load(definition.TimeZone)
+	v.recordError("schedule.time_zone", err)
 	if definition.CatchUp < 0 || definition.CatchUp > maxCatchUp {
 		v.recordError("schedule.catch_up", fmt.Errorf("%d must be between 1 and %d", definition.CatchUp, maxCatchUp))
 	}
-	if v.recordError("schedule.ttl", validateNonNegative(definition.TTL)); v.err != nil {
+	v.recordError("schedule.ttl", validateNonNegative(definition.TTL))
+	if v.err != nil {
 		return nil
 	}
 	sample := ticks.FindNext(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC))
@@ -69,6 +69,7 @@ func (t *Ticks) parseCron() error {
 	switch schedule := parsed.(type) {
 	case *cron.SpecSchedule:
 		schedule.Location = time.UTC
+		schedule.DowOrDom = !hasWildcardDayField(t.definition.Cron)
 		t.fields = schedule
 	case cron.ConstantDelaySchedule:
 		t.interval = max(schedule.Delay.Truncate(time.Second), time.Second)
@@ -78,40 +79,25 @@ func (t *Ticks) parseCron() error {
 	return nil
 }
 
+// hasWildcardDayField reports whether the day of the month or of the week starts with "*", as "*/2" does.
+// Cron then requires both fields to match. The parser does so only for a field without a step.
+func hasWildcardDayField(expression string) bool {
+	fields := strings.Fields(expression)
+	return len(fields) >= 5 && (fields[len(fields)-3][0] == '*' || fields[len(fields)-1][0] == '*')
+}
+
 func (t *Ticks) validatePartitions(sample time.Time, pattern *partition.Pattern) error {
 	if t.definition.Partition == "" {
 		return errors.New(`a path such as "rollup/%Y-%m-%dT%H" is required`)
 	}
 	names, err := t.ExpandPartitions("realm", sample)
-	for index := range names.Len() {
-		_, path := api.SplitStream(names.At(index))
+	for _, name := range names {
+		_, path := api.SplitStream(name)
 		if _, matches := pattern.Match(path); !matches {
 			return fmt.Errorf("%q gives %q, which the job's partition pattern does not match", t.definition.Partition, path)
 		}
 	}
 	return err
-}
-
-// ExpandPartitions returns the partitions of realm that tick builds.
-func (t *Ticks) ExpandPartitions(realm string, tick time.Time) (partition.Range, error) {
-	local := tick.Add(time.Duration(t.definition.Offset)).In(t.location)
-	if !t.followsElapsedTime() {
-		// An offset of -24h is then the previous day, also after a day of 23 or 25 hours.
-		local = t.resolveWallClock(t.findScheduledWallClock(tick).Add(time.Duration(t.definition.Offset))).In(t.location)
-	}
-	replacements := []string{"%Y", "2006", "%m", "01", "%d", "02", "%H", "15", "%M", "04", "%S", "05", "%z", "-0700"}
-	for index := 1; index < len(replacements); index += 2 {
-		replacements[index] = local.Format(replacements[index])
-	}
-	return partition.ParseRange(realm+"/"+strings.NewReplacer(replacements...).Replace(t.definition.Partition), maxTickPartitions)
-}
-
-// findScheduledWallClock returns the reading for which tick fires. If the clock skipped it, that is not the reading at tick.
-func (t *Ticks) findScheduledWallClock(tick time.Time) time.Time {
-	if wallClock := t.readWallClock(tick); t.fields.Next(wallClock.Add(-time.Second)).Equal(wallClock) {
-		return wallClock
-	}
-	return tick.UTC().Add(t.listNearbyOffsets(tick)[0])
 }
 
 // ListDue returns the ticks in (last, now], or the latest of them if they exceed the catch-up bound.
@@ -157,7 +143,7 @@ func (t *Ticks) FindNext(after time.Time) time.Time {
 func (t *Ticks) findNextFrom(wallClock, after time.Time) time.Time {
 	for wallClock = t.fields.Next(wallClock); !wallClock.IsZero(); wallClock = t.fields.Next(wallClock) {
 		instants := t.listInstants(wallClock)
-		if !t.followsElapsedTime() {
+		if !t.followsElapsedTime(wallClock) {
 			instants = []time.Time{t.resolveWallClock(wallClock)}
 		}
 		for _, instant := range instants {
@@ -177,13 +163,17 @@ func selectEarlier(first, second time.Time) time.Time {
 	return first
 }
 
-func (t *Ticks) followsElapsedTime() bool {
-	return t.fields == nil || t.fields.Hour&allHoursMask == allHoursMask
+// followsElapsedTime is true also for a repeated reading that builds a repeated past hour.
+// The second occurrence of that hour follows the first occurrence of the reading, so both must fire.
+func (t *Ticks) followsElapsedTime(wallClock time.Time) bool {
+	if t.fields == nil || t.fields.Hour&allHoursMask == allHoursMask {
+		return true
+	}
+	return t.buildsPastHours() && len(t.listInstants(wallClock)) == 2 && len(t.listInstants(wallClock.Add(time.Duration(t.definition.Offset)))) == 2
 }
 
 func (t *Ticks) readOffset(instant time.Time) time.Duration {
-	_, seconds := instant.In(t.location).Zone()
-	return time.Duration(seconds) * time.Second
+	return timezone.ReadOffset(t.location, instant)
 }
 
 func (t *Ticks) readWallClock(instant time.Time) time.Time {

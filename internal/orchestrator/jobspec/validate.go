@@ -25,6 +25,7 @@ const (
 var (
 	nameSyntax        = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 	realmGlobSyntax   = regexp.MustCompile(`^[a-z0-9_*?\[\]^-]{1,100}$`)
+	hashSyntax        = regexp.MustCompile(`^[0-9a-f]{64}$`)
 	environmentSyntax = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
 )
 
@@ -71,12 +72,15 @@ func Compile(job api.Job) (*Spec, error) {
 	if job.Partition == "" {
 		err = errors.New(`a pattern such as "forecast/{day}" is required`)
 	}
-	if v.recordError("partition", err); v.err != nil {
+	v.recordError("partition", err)
+	if v.err != nil {
 		return nil, v.err
 	}
 	spec := &Spec{Job: job, Pattern: pattern}
 	v.checkProcess(job)
+	v.checkCode(job)
 	v.checkInputs(spec)
+	v.recordError("rebuild_delay", validateNonNegative(job.RebuildDelay))
 	v.checkEach("realms", job.Realms, validateRealmGlob)
 	v.recordError("timeout", validateNonNegative(job.Timeout))
 	v.recordError("max_attempts", validateNonNegative(job.MaxAttempts))
@@ -86,6 +90,7 @@ func Compile(job api.Job) (*Spec, error) {
 	if job.Schedule != nil {
 		spec.Ticks = v.compileSchedule(*job.Schedule, pattern)
 	}
+	v.compileSources(spec)
 	if v.err != nil {
 		return nil, v.err
 	}
@@ -106,27 +111,47 @@ func (v *validator) checkProcess(job api.Job) {
 	}
 }
 
-// checkInputs expands the inputs with sample values. A variable may be a bound
-// of an interval, so a template is valid if it expands for one kind of value.
+func (v *validator) checkCode(job api.Job) {
+	if job.Version != "" {
+		v.recordError("version", api.ValidateText("version", string(job.Version), api.MaxBuildIDBytes))
+	}
+	if job.CodeHash != "" && !hashSyntax.MatchString(job.CodeHash) {
+		v.recordError("code_hash", fmt.Errorf("%.100q must be 64 lower-case hexadecimal digits", job.CodeHash))
+	}
+}
+
 func (v *validator) checkInputs(spec *Spec) {
-	inputCount := 0
-	v.checkEach("inputs", spec.Inputs, func(template string) (err error) {
+	inputCount := v.countInputs("inputs", spec.Inputs, spec.Pattern) + v.countInputs("optional_inputs", spec.OptionalInputs, spec.Pattern)
+	if inputCount > api.MaxRunInputs {
+		v.recordError("inputs", fmt.Errorf("they name %d partitions; the limit is %d", inputCount, api.MaxRunInputs))
+	}
+	if spec.OptionalAfter < 0 || (spec.OptionalAfter > 0) != (len(spec.OptionalInputs) > 0) {
+		v.recordError("optional_after", errors.New("optional_inputs and a positive optional_after, such as 6h, require each other"))
+	}
+}
+
+// countInputs expands templates with sample values. A variable may be a bound
+// of an interval, so a template is valid if it expands for one kind of value.
+func (v *validator) countInputs(key string, templates []string, pattern *partition.Pattern) (inputCount int) {
+	scope := InputScope{
+		Realm: "realm", Values: make(map[string]string), FindZone: func(string) string { return "UTC" },
+		MatchRealms: func(string) ([]string, error) { return []string{"realm"}, nil },
+	}
+	v.checkEach(key, templates, func(template string) (err error) {
 		for _, sample := range []string{"2027-01-01T00", "2027-01-01", "2027-01", "99", "0"} {
-			values := make(map[string]string)
-			for _, name := range spec.Pattern.Variables() {
-				values[name] = sample
+			for _, name := range pattern.Variables() {
+				scope.Values[name] = sample
 			}
-			var names partition.Range
-			if names, err = parseInput(template, "realm", values); err == nil {
-				inputCount += names.Len()
+			var names []string
+			names, err = scope.ExpandInputs([]string{template})
+			if err == nil {
+				inputCount += len(names)
 				break
 			}
 		}
 		return err
 	})
-	if inputCount > api.MaxRunInputs {
-		v.recordError("inputs", fmt.Errorf("they name %d partitions; the limit is %d", inputCount, api.MaxRunInputs))
-	}
+	return inputCount
 }
 
 func validateSize(job api.Job) error {

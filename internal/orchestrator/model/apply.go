@@ -14,12 +14,13 @@ import (
 var errUnexpected = errors.New("the event type is not valid at this point of the stream")
 
 // Apply folds the next event under StreamPrefix into the state. After
-// codec.ErrNewerFormat the state is unchanged and the fold cannot continue. Any
+// bincodec.ErrNewerFormat the state is unchanged and the fold cannot continue. Any
 // other error describes a malformed event, which has been skipped.
 func (s *State) Apply(event api.Event) error {
 	if err := checkFormat(event); err != nil {
 		return err
 	}
+	s.Timeline.observeCommitTime(event.Time, s.Position)
 	s.Position = event.Position
 	// The stream name may share memory with a whole block of the store's cache.
 	event.Stream = strings.Clone(event.Stream)
@@ -35,7 +36,10 @@ func (s *State) Apply(event api.Event) error {
 	case KindJob:
 		return s.applyJobEvent(name, event)
 	case KindSchedule:
-		return applyData(event, TypeScheduleFired, func(fired ScheduleFired) { s.LastTicks[name] = fired.Tick })
+		return applyData(event, TypeScheduleFired, func(fired ScheduleFired) {
+			s.LastTicks[name] = fired.Tick
+			s.Timeline.observeReading(fired.Tick)
+		})
 	case KindWorker:
 		return s.applyWorkerEvent(name, event)
 	case KindTaint:
@@ -44,7 +48,15 @@ func (s *State) Apply(event api.Event) error {
 		return s.applyBackfillEvent(name, event)
 	case KindScheduler:
 		return s.applySchedulerEvent(event)
-	case KindOutput, KindLog, KindConsumer, KindQueue, KindOutbox:
+	case KindLog:
+		s.applyLogEvent(name, event)
+		return nil
+	case KindStale:
+		return s.applyStaleEvent(s.Realm+"/"+name, event)
+	case KindPresence:
+		s.RecordRenewal(name)
+		return nil
+	case KindOutput, KindCode, KindConsumer, KindQueue, KindOutbox:
 		return nil
 	}
 	return errUnexpected
@@ -78,8 +90,14 @@ func (s *State) applySchedulerEvent(event api.Event) error {
 		s.Epoch = event.Version
 	case ClockStream(s.Realm):
 		return applyData(event, TypeLeaseClockAdvanced, s.advanceLeaseClock)
+	case TimeStream(s.Realm):
+		return s.applyTimeEvent(event)
+	case OpenItemsStream(s.Realm):
+		s.EndsSinceListing = 0
+	case ScanStream(s.Realm):
+		return s.applyScanEvent(event)
 	case InboxStream(s.Realm):
-		return applyData(event, TypeStreamImported, func(imported StreamImported) { s.Imports[imported.Stream] = imported })
+		return applyData(event, TypeStreamImported, s.applyImport)
 	}
 	return nil
 }
@@ -90,9 +108,11 @@ func DecodeJob(event api.Event) (*Job, error) {
 	_, job.Key = SplitStream(event.Stream)
 	expectedKey, err := "", errUnexpected
 	switch event.Type {
-	case TypeJobDefined:
-		job.Info = api.JobInfo{Realm: partition.Realm(event.Stream), Version: event.Version, UpdatedAt: event.Time}
-		job.Info.Job, err = Decode[api.Job](event)
+	case TypeJobDefined, TypeJobDefinedV2:
+		var defined JobDefined
+		defined, err = Decode[JobDefined](event)
+		job.Info = NewJobInfo(defined, partition.Realm(event.Stream), event.Version)
+		job.Info.UpdatedAt = event.Time
 		expectedKey = job.Info.Name
 	case TypeJobImported:
 		job.Info, err = Decode[api.JobInfo](event)
@@ -104,7 +124,8 @@ func DecodeJob(event api.Event) (*Job, error) {
 	if job.Key != expectedKey {
 		return nil, fmt.Errorf("job %q does not belong in stream %q", job.Info.Name, event.Stream)
 	}
-	if job.Spec, err = jobspec.Compile(job.Info.Job); err != nil {
+	job.Spec, err = jobspec.Compile(job.Info.Job)
+	if err != nil {
 		return nil, err
 	}
 	return job, nil
@@ -126,10 +147,12 @@ func (s *State) applyJobEvent(key string, event api.Event) error {
 	}
 	previous := s.activeJobs
 	s.indexJobs()
+	s.pruneStreaks()
+	s.updateScans(key)
 	for _, job := range s.activeJobs {
 		// A schedule has no ticks before it takes effect.
 		if job.Spec.Ticks != nil && !slices.ContainsFunc(previous, job.hasSameTicks) && event.Time.After(s.LastTicks[job.Key]) {
-			s.LastTicks[job.Key] = event.Time
+			s.LastTicks[job.Key], s.Timeline.LatestStart = event.Time, event.Time
 		}
 	}
 	s.notifyObserver(KindJob, key)
@@ -139,37 +162,6 @@ func (s *State) applyJobEvent(key string, event api.Event) error {
 func (j *Job) hasSameTicks(other *Job) bool {
 	first, second := j.Info.Schedule, other.Info.Schedule
 	return j.Key == other.Key && second != nil && first.Cron == second.Cron && first.TimeZone == second.TimeZone
-}
-
-// ParseRoots returns the partitions that the taint names directly.
-func (t TaintCreated) ParseRoots() (partition.Range, error) {
-	if t.Partition == "" && len(t.Instances) > 0 {
-		return partition.Range{}, nil
-	}
-	return partition.ParseRealmRange(t.Partition, api.MaxTaintPartitions)
-}
-
-func (s *State) applyTaintEvent(id string, event api.Event) error {
-	taint := s.Taints[id]
-	switch {
-	case taint == nil:
-		header, created, err := DecodeFirst[TaintCreated](event, TypeTaintCreated)
-		if err == nil {
-			_, err = created.ParseRoots()
-		}
-		if err == nil && (created.Partition == "" || partition.Realm(created.Partition) == s.Realm) {
-			s.Taints[id] = &Taint{Header: header, TaintCreated: created, Frontier: created.Instances}
-		}
-		return err
-	case event.Seal:
-		delete(s.Taints, id)
-		return nil
-	}
-	return applyData(event, TypeTaintAdvanced, func(step TaintAdvanced) {
-		visitedCount := min(max(step.VisitedCount, 0), len(taint.Frontier))
-		taint.Frontier = slices.Concat(taint.Frontier[visitedCount:], step.Instances)
-		taint.NextIndex, taint.NextConsumer = max(step.NextIndex, taint.NextIndex), max(step.NextConsumer, 0)
-	})
 }
 
 // ParsePartitions returns the range of the backfill.

@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -9,12 +10,19 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
+// The delay doubles between the runs of a partition whose inputs are readable only through an uplink that is down.
+const (
+	minDeletedInputsDelay = 5 * time.Second
+	maxDeletedInputsDelay = 15 * time.Minute
+)
+
 // DecodeRunOutcome returns the outcome of the event that seals a run. For a
 // malformed one it returns a failure together with the error.
 func DecodeRunOutcome(event api.Event) (RunOutcome, error) {
 	outcome, err := Decode[RunOutcome](event)
 	state, isTerminal := RunEndTypes.FindState(event.Type)
-	if outcome.State = state; !isTerminal {
+	outcome.State = state
+	if !isTerminal {
 		err = errUnexpected
 	}
 	if err != nil {
@@ -31,9 +39,12 @@ func (s *State) applyRunEvent(id string, event api.Event) error {
 	case event.Seal:
 		outcome, err := DecodeRunOutcome(event)
 		s.endRun(run, outcome, event.Time)
+		if run.holdsLease() && (err != nil || !outcome.ImpliesExit()) {
+			s.addRevokedRun(run)
+		}
 		return err
 	}
-	run.Version, run.Silence, run.Renewed = event.Version, 0, true
+	run.Version, run.HeartbeatAge, run.Renewed = event.Version, 0, true
 	if event.Type == TypeRunHeartbeat {
 		return nil
 	}
@@ -55,8 +66,14 @@ func (s *State) createRun(event api.Event) error {
 	if worker == nil {
 		return fmt.Errorf("worker %q has not registered", scheduled.Worker)
 	}
+	if revoked := s.FindRevokedRun(scheduled.Partition); revoked != nil {
+		// A scheduler of format version 1 does not wait for it.
+		s.releaseRevokedRun(revoked)
+	}
 	run := &Run{Header: header, RunScheduled: scheduled, WorkerNonce: worker.Nonce, Renewed: true}
 	s.Runs[run.ID] = run
+	delete(s.InputWatches, run.Partition)
+	s.HasRemoteInputs = s.HasRemoteInputs || slices.ContainsFunc(run.Inputs, func(input Input) bool { return partition.Realm(input.Partition) != s.Realm })
 	s.indexRun(run)
 	if worker.State != api.WorkerReady {
 		s.notifyObserver(KindWorker, worker.Name)
@@ -71,7 +88,8 @@ func (s *State) indexRun(run *Run) {
 
 func (s *State) addLoad(run *Run, count int) {
 	for _, key := range run.ListLoadKeys() {
-		if s.loads[key] = s.loads[key].Add(count, run.Background); s.loads[key].Total == 0 {
+		s.loads[key] = s.loads[key].Add(count, run.Background)
+		if s.loads[key].Total == 0 {
 			delete(s.loads, key)
 		}
 	}
@@ -79,33 +97,74 @@ func (s *State) addLoad(run *Run, count int) {
 
 func (s *State) endRun(run *Run, outcome RunOutcome, endedAt time.Time) {
 	delete(s.Runs, run.ID)
+	s.EndsSinceListing++
 	s.addLoad(run, -1)
 	target := s.Targets[run.Partition]
-	target.Run = nil
+	target.Run, target.LastRunEnd = nil, s.Position
 	target.DiscoveredInputs = mergeNames(target.DiscoveredInputs, outcome.Missing)
-	switch delay, retries := jobspec.ComputeRetryDelay(&run.Job.Job, run.Attempt); {
-	case outcome.State == api.RunSucceeded && len(s.Taints) > 0:
-		// An open taint may reach the new instance, so the scheduler decides the wants after it, from the partition's state.
-		target.FailedAttempts, target.FailedWorker = 0, ""
+	if outcome.State == api.RunSucceeded {
+		s.recordSuccess(target, run)
+	}
+	if outcome.State == api.RunSucceeded && len(run.OmittedInputs) > 0 {
+		s.addInputWatch(run.Partition, InputWatch{RunID: run.ID, Inputs: run.OmittedInputs})
+	}
+	switch {
+	case outcome.State == api.RunSucceeded && (s.mayBeTainted(run) || s.NeedsStaleCheck(target)):
+		// The scheduler decides the wants, after it has checked the lineage.
 	case outcome.State == api.RunSucceeded:
 		s.decideTarget(run.Partition, WantOutcome{State: api.WantSatisfied, RunID: run.ID})
 	case outcome.Reason == ReasonRequested:
 		s.decideTarget(run.Partition, WantOutcome{State: api.WantCanceled, RunID: run.ID, Message: outcome.Message})
-	case outcome.ConsumesAttempt() && retries:
-		target.FailedAttempts, target.FailedWorker, target.RetryAt = run.Attempt, run.Worker, endedAt.Add(delay)
+	case outcome.Reason == ReasonInputsDeleted:
+		s.delayRetry(target, endedAt, min(max(2*target.RetryDelay, minDeletedInputsDelay), maxDeletedInputsDelay))
 	case outcome.ConsumesAttempt():
-		message := FormatMessage("attempt %d, the last, failed in run %s: %s", run.Attempt, run.ID, outcome.Message)
-		s.decideTarget(run.Partition, WantOutcome{State: api.WantFailed, RunID: run.ID, Message: message})
+		s.retryOrFail(target, run, outcome, endedAt)
 	}
 	s.releaseTarget(run.Partition)
 }
 
+func (s *State) retryOrFail(target *Target, run *Run, outcome RunOutcome, endedAt time.Time) {
+	usesAttempt := s.recordFailure(target, run, outcome)
+	failureCount := target.FailedAttempts
+	if !usesAttempt {
+		failureCount = target.Failures[run.Worker].RunCount
+	}
+	delay, retries := jobspec.ComputeRetryDelay(&run.Job.Job, failureCount)
+	if retries || !usesAttempt {
+		s.delayRetry(target, endedAt, delay)
+		return
+	}
+	message := FormatMessage("attempt %d, the last, failed in run %s: %s", run.Attempt, run.ID, outcome.Message)
+	failure := WantOutcome{State: api.WantFailed, RunID: run.ID, Message: message}
+	if run.Job.MaxAttempts == 1 && s.hasUntriedWorker(target, &run.Job, run.Worker) {
+		target.DeferredFailure = &DeferredFailure{Outcome: failure, Worker: run.Worker, Job: run.Job}
+		return
+	}
+	s.decideTarget(run.Partition, failure)
+}
+
+func (s *State) delayRetry(target *Target, endedAt time.Time, delay time.Duration) {
+	target.RetryAt, target.RetryDelay, target.RetryPosition = endedAt.Add(delay), delay, s.Position
+	s.Timeline.LatestStart = endedAt
+}
+
 func (s *State) advanceLeaseClock(advanced LeaseClockAdvanced) {
 	for _, run := range s.Runs {
-		if !run.Renewed {
-			run.Silence += max(time.Duration(advanced.Elapsed), 0)
+		run.advanceHeartbeatAge(advanced)
+	}
+	// The order of the releases decides that of the scheduler's decisions, which must be deterministic.
+	for _, run := range SortByCreation(s.RevokedRuns) {
+		run.advanceHeartbeatAge(advanced)
+		if !run.holdsLease() {
+			s.releaseRevokedRun(run)
 		}
-		run.Renewed = false
 	}
 	s.notifyObserver(KindScheduler, "")
+}
+
+func (r *Run) advanceHeartbeatAge(advanced LeaseClockAdvanced) {
+	if !r.Renewed {
+		r.HeartbeatAge += max(time.Duration(advanced.Elapsed), 0)
+	}
+	r.Renewed = false
 }

@@ -25,7 +25,8 @@ func DecodeWant(event api.Event) (*Want, error) {
 func DecodeWantOutcome(event api.Event) (WantOutcome, error) {
 	outcome, err := Decode[WantOutcome](event)
 	state, isTerminal := WantEndTypes.FindState(event.Type)
-	if outcome.State = state; !isTerminal {
+	outcome.State = state
+	if !isTerminal {
 		err = errUnexpected
 	}
 	if err != nil {
@@ -43,8 +44,16 @@ func (s *State) applyWantEvent(id string, event api.Event) error {
 	case want == nil:
 		created, err := DecodeWant(event)
 		if err == nil {
+			s.applyDeferredFailure(created.Partition)
 			s.Wants[id] = created
 			s.indexWant(created)
+			s.endResumptionWatch(created.Partition)
+		}
+		if err == nil && created.Source == SourceInput {
+			delete(s.InputFailures, created.Partition)
+		}
+		if err == nil && created.TTL > 0 {
+			s.Timeline.LatestStart = event.Time
 		}
 		return err
 	case event.Seal:
@@ -54,20 +63,16 @@ func (s *State) applyWantEvent(id string, event api.Event) error {
 	case event.Type == TypeWantCancelRequested && partition.Realm(want.Partition) != s.Realm:
 		return applyData(event, event.Type, func(outcome WantOutcome) {
 			want.CancelRequested = true
-			s.reportToParent(want, outcome)
+			s.endInputWant(want, outcome)
 		})
 	}
 	return errUnexpected
 }
 
-// indexWant adds want to its target and its parent. Wants are indexed in creation order.
+// indexWant adds want to its target and to InputWants. Wants are indexed in creation order.
 func (s *State) indexWant(want *Want) {
-	isReported := want.CancelRequested || want.Outcome != nil && want.Outcome.State == api.WantSatisfied
-	if parent := want.Parent(); parent != "" && !isReported {
-		if s.inputWants[parent] == nil {
-			s.inputWants[parent] = make(map[string]*Want)
-		}
-		s.inputWants[parent][want.Partition] = want
+	if want.Source == SourceInput && want.Outcome == nil && !want.CancelRequested {
+		s.inputWants[want.Partition] = append(s.inputWants[want.Partition], want)
 	}
 	if want.Outcome == nil && partition.Realm(want.Partition) == s.Realm {
 		target := s.ensureTarget(want.Partition)
@@ -86,10 +91,8 @@ func (s *State) detachWant(want *Want) {
 func (s *State) decideWant(want *Want, outcome WantOutcome) {
 	want.Outcome = &outcome
 	s.notifyObserver(KindWant, want.ID)
-	// The parent must compete in the same round for the slot that its last input has freed.
-	if outcome.State == api.WantSatisfied {
-		s.reportToParent(want, outcome)
-	}
+	// Ending the input's want here, before its sealing event, lets the waiting partition be scheduled in the round that frees the input's slot.
+	s.endInputWant(want, outcome)
 }
 
 // decideTarget gives outcome to every want of a partition.
@@ -104,8 +107,15 @@ func (s *State) decideTarget(name string, outcome WantOutcome) {
 
 func (s *State) endWant(want *Want, outcome WantOutcome) {
 	delete(s.Wants, want.ID)
+	s.EndsSinceListing++
 	s.detachWant(want)
-	s.reportToParent(want, outcome)
+	s.endInputWant(want, outcome)
+	if outcome.AwaitedInput != "" && want.ExpiresAt.IsZero() && partition.Realm(want.Partition) == s.Realm {
+		s.addInputWatch(want.Partition, InputWatch{Inputs: []string{outcome.AwaitedInput}})
+	}
+	if len(s.Wants) == 0 {
+		clear(s.InputFailures)
+	}
 	if backfill := s.Backfills[want.BackfillID]; backfill != nil {
 		if outcome.State == api.WantSatisfied {
 			backfill.Progress.SatisfiedCount++
@@ -113,27 +123,4 @@ func (s *State) endWant(want *Want, outcome WantOutcome) {
 			backfill.Progress.FailedCount++
 		}
 	}
-}
-
-// reportToParent fails the wants of the partition that needs an input that will
-// not be built. After a success the parent is examined only once no input is
-// outstanding, so that a partition with many inputs does not read them again for each.
-func (s *State) reportToParent(want *Want, outcome WantOutcome) {
-	parent := want.Parent()
-	if s.inputWants[parent][want.Partition] != want {
-		return
-	}
-	if delete(s.inputWants[parent], want.Partition); len(s.inputWants[parent]) == 0 {
-		delete(s.inputWants, parent)
-		s.notifyObserver(KindPartition, parent)
-	}
-	if target := s.Targets[parent]; target == nil || target.Run != nil || outcome.Superseded || outcome.State == api.WantSatisfied {
-		return
-	}
-	if outcome.FailedInput == "" {
-		outcome.FailedInput = want.Partition
-		outcome.Message = FormatMessage("input %s %s: %s", want.Partition, outcome.State, outcome.Message)
-	}
-	outcome.State = api.WantFailed
-	s.decideTarget(parent, outcome)
 }

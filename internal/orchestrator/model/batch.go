@@ -15,7 +15,12 @@ func GenerateNonce() string { return strings.ToLower(rand.Text()[:12]) }
 
 // IsConflict reports whether an append was refused because another writer came first.
 func IsConflict(err error) bool {
-	return api.CodeOf(err) == api.CodeWrongExpectedVersion || api.CodeOf(err) == api.CodeStreamSealed
+	return api.CodeOf(err) == api.CodeWrongExpectedVersion || HasEnded(err)
+}
+
+// HasEnded reports whether an append with new IDs was refused because its stream is sealed.
+func HasEnded(err error) bool {
+	return api.CodeOf(err) == api.CodeStreamSealed || api.CodeOf(err) == api.CodeEventIDExpired
 }
 
 // IsRetryable reports whether a call failed because of the store's condition, so that the same call can succeed later.
@@ -84,7 +89,8 @@ func (b *Batch) AddFinal(stream string, expected api.Version, eventType string, 
 func (b *Batch) AddEvent(stream string, expected api.Version, event api.NewEvent) {
 	b.Require(stream, expected)
 	part := &b.appends[b.indexes[stream]]
-	if event.ID = b.id; len(part.Events) > 0 {
+	event.ID = b.id
+	if len(part.Events) > 0 {
 		event.ID += "." + strconv.Itoa(len(part.Events))
 	}
 	part.Events = append(part.Events, event)
@@ -94,6 +100,11 @@ func (b *Batch) AddEvent(stream string, expected api.Version, event api.NewEvent
 // SendMessage adds message to the outbox for the realm recipient.
 func (b *Batch) SendMessage(recipient string, message Message) {
 	b.Add(KindOutbox.Stream(b.realm, recipient), api.AnyVersion, TypeMessageSent, message)
+}
+
+// RecordImport adds cursor to the inbox.
+func (b *Batch) RecordImport(cursor ImportCursor) {
+	b.Add(InboxStream(b.realm), api.AnyVersion, TypeStreamImported, StreamImported{ImportCursor: cursor})
 }
 
 // addRequest starts the stream of a want, taint or backfill, and sends message if another realm owns the partitions.
@@ -130,7 +141,7 @@ func (b *Batch) CreateBackfill(id string, created BackfillCreated) {
 func (b *Batch) EndWant(id string, outcome WantOutcome) {
 	b.AddFinal(KindWant.Stream(b.realm, id), api.StreamExists, WantEndTypes[outcome.State], outcome)
 	if origin, originID, isImported := SplitImportedID(id); isImported {
-		b.SendMessage(origin, Message{ID: originID, WantOutcome: &outcome})
+		b.SendMessage(origin, Message{ID: TrimReusePrefix(originID), WantOutcome: &outcome})
 	}
 }
 
@@ -165,7 +176,9 @@ func (b *Batch) CancelBackfill(id, partitions string, progress BackfillProgress)
 // partition had no live run, is what keeps a partition from having two.
 func (b *Batch) ScheduleRun(id string, run *RunScheduled, partitionVersion api.Version) {
 	b.Add(KindRun.Stream(b.realm, id), api.NoStream, TypeRunScheduled, run)
-	b.Add(PartitionStream(run.Partition), partitionVersion, TypePartitionBuilding, PartitionRecord{RunID: id, Job: run.Job.Name})
+	b.Add(PartitionStream(run.Partition), partitionVersion, TypePartitionBuilding, PartitionRecord{
+		RunID: id, Job: run.Job.Name, CodeVersion: run.Job.CodeVersion, CheckedPosition: run.CheckedPosition,
+	})
 	b.Add(KindQueue.Stream(b.realm, run.Worker), api.AnyVersion, TypeAssignmentCreated, Assignment{RunID: id})
 }
 
@@ -175,7 +188,7 @@ func (b *Batch) ScheduleRun(id string, run *RunScheduled, partitionVersion api.V
 func (b *Batch) EndRun(id string, run *RunScheduled, expected api.Version, outcome RunOutcome) {
 	b.AddFinal(KindRun.Stream(b.realm, id), expected, RunEndTypes[outcome.State], outcome)
 	record := PartitionRecord{
-		RunID: id, Job: run.Job.Name, Output: outcome.Output, Message: outcome.Message,
+		RunID: id, Job: run.Job.Name, CodeVersion: run.Job.CodeVersion, Output: outcome.Output, Message: outcome.Message,
 		DiscoveredInputs: mergeNames(run.DiscoveredInputs, outcome.Missing),
 	}
 	state := api.PartitionMissing
@@ -185,6 +198,7 @@ func (b *Batch) EndRun(id string, run *RunScheduled, expected api.Version, outco
 	if outcome.State == api.RunSucceeded {
 		state = api.PartitionBuilt
 		record.Inputs = run.ListInputInstances()
+		record.OmittedInputs, record.Message = run.OmittedInputs, run.Warning
 		for _, input := range run.Inputs {
 			b.Add(KindConsumer.Stream(b.realm, input.RunID), api.AnyVersion, TypeInstanceConsumed, api.Instance{Partition: run.Partition, RunID: id})
 			if partition.Realm(input.Partition) == b.realm {

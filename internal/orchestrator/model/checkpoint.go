@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 )
 
-const checkpointFormat = 1
+// checkpointFormat 1 lacks parts of the State, so such a checkpoint is replaced by a replay.
+const checkpointFormat = 2
 
 // Checkpoint is a State with the identity of its last event, by which a reader
 // tells whether it belongs to the realm's current history.
@@ -29,20 +30,24 @@ func (c Checkpoint) EndsWith(event api.Event) bool {
 }
 
 // Encode returns the content of a checkpoint file. Equal states give equal bytes.
-func (c Checkpoint) Encode() []byte { return codec.EncodeEnvelope(checkpointFormat, Encode(c)) }
+func (c Checkpoint) Encode() []byte { return bincodec.EncodeEnvelope(checkpointFormat, Encode(c)) }
 
 // DecodeCheckpoint is the inverse of Encode.
 func DecodeCheckpoint(data []byte) (Checkpoint, error) {
-	payload, err := codec.DecodeEnvelope(data, checkpointFormat)
+	payload, err := bincodec.DecodeEnvelope(data, checkpointFormat)
 	if err != nil {
 		return Checkpoint{}, err
 	}
+	if version := bincodec.EnvelopeVersion(data); version < checkpointFormat {
+		return Checkpoint{}, fmt.Errorf("its format %d is older than %d", version, checkpointFormat)
+	}
 	checkpoint := Checkpoint{State: NewState("")}
-	if err = json.Unmarshal(payload, &checkpoint); err == nil {
+	err = json.Unmarshal(payload, &checkpoint)
+	if err == nil {
 		err = checkpoint.State.rebuildIndexes()
 	}
 	if err != nil {
-		return Checkpoint{}, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
+		return Checkpoint{}, fmt.Errorf("%w: %w", bincodec.ErrCorrupt, err)
 	}
 	return checkpoint, nil
 }
@@ -52,21 +57,32 @@ func hasNull[T any](items map[string]*T) bool {
 }
 
 func (s *State) rebuildIndexes() (err error) {
-	if s == nil || s.LastTicks == nil || s.Imports == nil || hasNull(s.Jobs) || hasNull(s.Wants) || hasNull(s.Runs) ||
-		hasNull(s.Targets) || hasNull(s.Workers) || hasNull(s.Taints) || hasNull(s.Backfills) {
+	if s == nil || s.LastTicks == nil || s.Imports == nil || s.InputFailures == nil || hasNull(s.Jobs) || hasNull(s.Wants) || hasNull(s.Runs) ||
+		hasNull(s.Targets) || hasNull(s.Workers) || hasNull(s.Taints) || hasNull(s.Backfills) || hasNull(s.RevokedRuns) || hasNull(s.OutgoingTaints) ||
+		hasNull(s.Stale) || hasNull(s.InputWatches) || s.SourcePositions == nil || s.UnscannedJobs == nil {
 		return errors.New("the state has a null value")
 	}
 	for _, job := range s.Jobs {
-		if job.Spec, err = jobspec.Compile(job.Info.Job); err != nil {
+		job.Spec, err = jobspec.Compile(job.Info.Job)
+		if err != nil {
 			return err
 		}
 	}
 	s.indexJobs()
+	for _, taint := range append(SortByCreation(s.Taints), SortByCreation(s.OutgoingTaints)...) {
+		taint.roots, err = taint.ParseRoots()
+		if err != nil {
+			return err
+		}
+	}
 	for _, want := range SortByCreation(s.Wants) {
 		s.indexWant(want)
 	}
 	for _, run := range s.Runs {
 		s.indexRun(run)
+	}
+	for _, run := range s.RevokedRuns {
+		s.addRevokedRun(run)
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 )
 
 const (
@@ -31,10 +31,11 @@ func Encode(data any) []byte {
 	return encoded
 }
 
-// Decode returns the data of event. Its error is codec.ErrNewerFormat for an
+// Decode returns the data of event. Its error is bincodec.ErrNewerFormat for an
 // event of a later release, which must not be skipped like a malformed one.
 func Decode[T any](event api.Event) (data T, err error) {
-	if err = checkFormat(event); err == nil {
+	err = checkFormat(event)
+	if err == nil {
 		err = json.Unmarshal(event.Data, &data)
 	}
 	if err != nil {
@@ -48,7 +49,7 @@ func checkFormat(event api.Event) error {
 		Format int `json:"build_format"`
 	}
 	if len(event.Metadata) > 0 && json.Unmarshal(event.Metadata, &metadata) == nil && metadata.Format > eventFormat {
-		return codec.ErrNewerFormat
+		return bincodec.ErrNewerFormat
 	}
 	return nil
 }
@@ -61,7 +62,7 @@ func ReportMalformed(event api.Event, cause error) {
 // SkipMalformed reports the event that could not be decoded, and returns nil. It
 // returns cause for an event of a later release, which is handled after an upgrade.
 func SkipMalformed(event api.Event, cause error) error {
-	if errors.Is(cause, codec.ErrNewerFormat) {
+	if errors.Is(cause, bincodec.ErrNewerFormat) {
 		return cause
 	}
 	ReportMalformed(event, cause)

@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 // Event types. The data of each is the struct of the same name, unless a comment names another.
 const (
-	// TypeJobDefined has an api.Job, and TypeJobImported an api.JobInfo.
+	// TypeJobImported has an api.JobInfo.
 	TypeJobDefined       = "JobDefined"
 	TypeJobImported      = "JobImported"
 	TypeJobDeleted       = "JobDeleted"
@@ -62,6 +63,8 @@ const (
 	TypeWorkerStopped = "WorkerStopped"
 	TypeWorkerDrained = "WorkerDrained"
 	TypeWorkerResumed = "WorkerResumed"
+	// TypeQuarantineChanged needs format version 2.
+	TypeQuarantineChanged = "QuarantineChanged"
 	// TypeAssignmentCreated and TypeAssignmentRevoked have an Assignment.
 	TypeAssignmentCreated = "AssignmentCreated"
 	TypeAssignmentRevoked = "AssignmentRevoked"
@@ -71,6 +74,19 @@ const (
 	TypeMessageSent        = "MessageSent" // has a Message
 	TypeStreamImported     = "StreamImported"
 	TypeMirrorsDeclared    = "MirrorsDeclared"
+	// TypeOpenItemsListed needs format version 2.
+	TypeOpenItemsListed = "OpenItemsListed"
+
+	// The remaining types need format version 2. TypeJobDefinedV2 has a JobDefined
+	// that a realm of version 1 would misread. Such a realm skips the job.
+	TypeJobDefinedV2     = "JobDefinedV2"
+	TypeCodeChunk        = "CodeChunk" // has bytes
+	TypePartitionStale   = "PartitionStale"
+	TypeStaleHandled     = "StaleHandled" // has the PartitionStale
+	TypeSourcesScanned   = "SourcesScanned"
+	TypeInstancesScanned = "InstancesScanned"
+	TypeTaintRefused     = "TaintRefused"
+	TypeWorkerRenewed    = "WorkerRenewed" // has no fields
 )
 
 // Sources of a want.
@@ -81,6 +97,9 @@ const (
 	SourceInput    = "input"
 	SourceTaint    = "taint"
 	SourceRemote   = "remote"
+	// SourceResume repeats a want that failed because of an input. SourceOptional requests an input that a run has omitted.
+	SourceResume   = "resume"
+	SourceOptional = "optional"
 )
 
 // Reasons why a run failed or was canceled.
@@ -91,11 +110,13 @@ const (
 	ReasonLaunchFailed  = "launch_failed"
 	ReasonInvalidResult = "invalid_result"
 	ReasonMissingInputs = "missing_inputs"
+	ReasonInputsDeleted = "inputs_deleted"
 	ReasonNotStarted    = "not_started"
 	ReasonWorkerStopped = "worker_stopped"
 	ReasonTainted       = "tainted"
 	ReasonNoWants       = "no_wants"
 	ReasonRequested     = "requested"
+	ReasonStreamSealed  = "stream_sealed"
 )
 
 // CatalogPublished has the version of each published job's stream, by job name.
@@ -121,6 +142,8 @@ type WantCreated struct {
 	InheritedRank *Rank `json:"inherited_rank,omitempty"`
 	// DiscoveredInputs are those of the tainted instance that the want rebuilds.
 	DiscoveredInputs []string `json:"discovered_inputs,omitempty"`
+	// RequestedAt is the Request.Time of an imported want.
+	RequestedAt time.Time `json:"requested_at,omitzero"`
 }
 
 // WantOutcome ends a want.
@@ -130,7 +153,9 @@ type WantOutcome struct {
 	Message string        `json:"message,omitempty"`
 	// FailedInput is the direct or indirect input that caused the failure.
 	FailedInput string `json:"failed_input,omitempty"`
-	// Superseded marks the cancel of an input's want by its own parent.
+	// AwaitedInput is the direct one. Once it is built, the partition is requested again. It needs format version 2.
+	AwaitedInput string `json:"awaited_input,omitempty"`
+	// Superseded marks the cancel of an input's want by the scheduler.
 	Superseded bool `json:"superseded,omitempty"`
 }
 
@@ -138,8 +163,11 @@ type WantOutcome struct {
 type Input struct {
 	api.Instance
 	// Version is that of the partition stream when the run was scheduled.
-	Version api.Version `json:"version"`
-	Output  *api.Output `json:"output,omitempty"`
+	Version     api.Version `json:"version"`
+	Output      *api.Output `json:"output,omitempty"`
+	CodeVersion string      `json:"code_version,omitempty"`
+	// job is set only in a Resolution.
+	job string
 }
 
 // RunScheduled is the first event of a run, and has everything that its worker needs.
@@ -156,6 +184,13 @@ type RunScheduled struct {
 	Background        bool              `json:"background,omitempty"`
 	HeartbeatInterval api.Duration      `json:"heartbeat_interval"`
 	LeaseTimeout      api.Duration      `json:"lease_timeout"`
+	// OmittedInputs are the optional inputs that the run lacks. Warning becomes the Message of its instance.
+	OmittedInputs []string `json:"omitted_inputs,omitempty"`
+	Warning       string   `json:"warning,omitempty"`
+	// WorkerUser registered Worker. If it is set, no other user with the worker role may write for the run.
+	WorkerUser string `json:"worker_user,omitempty"`
+	// CheckedPosition is that of the State whose taints a LineageCheck found not to reach the run.
+	CheckedPosition api.Position `json:"checked_position,omitempty"`
 }
 
 // RunOutcome ends a run.
@@ -178,9 +213,9 @@ func NewTaintedOutcome(partition string) RunOutcome {
 	return RunOutcome{State: api.RunCanceled, Reason: ReasonTainted, Message: FormatMessage("%s was tainted during the run", partition)}
 }
 
-// ConsumesAttempt reports whether the outcome counts toward the job's max_attempts.
+// ConsumesAttempt reports whether the outcome counts toward the job's max_attempts, unless its worker is at fault.
 func (o RunOutcome) ConsumesAttempt() bool {
-	return o.State == api.RunFailed && o.Reason != ReasonMissingInputs && o.Reason != ReasonNotStarted
+	return o.State == api.RunFailed && o.Reason != ReasonMissingInputs && o.Reason != ReasonInputsDeleted && o.Reason != ReasonNotStarted
 }
 
 // PartitionRecord is the whole state of a partition, so a reader needs only the last one.
@@ -192,6 +227,11 @@ type PartitionRecord struct {
 	Message string         `json:"message,omitempty"`
 	// DiscoveredInputs are the inputs that runs have reported as missing.
 	DiscoveredInputs []string `json:"discovered_inputs,omitempty"`
+	// CodeVersion and OmittedInputs are those of the run.
+	CodeVersion   string   `json:"code_version,omitempty"`
+	OmittedInputs []string `json:"omitted_inputs,omitempty"`
+	// CheckedPosition is that of RunScheduled, in a PartitionBuilding event.
+	CheckedPosition api.Position `json:"checked_position,omitempty"`
 }
 
 // TaintCreated is the first event of a taint. It names a range of partitions,
@@ -201,6 +241,17 @@ type TaintCreated struct {
 	Instances []api.Instance `json:"instances,omitempty"`
 	Reason    string         `json:"reason,omitempty"`
 	NoRebuild bool           `json:"no_rebuild,omitempty"`
+	// RequestedAt is the Request.Time of an imported taint.
+	RequestedAt time.Time `json:"requested_at,omitzero"`
+	// EarlyWant makes the owner of Partition taint what it has built for that want, including
+	// inputs, and nothing else. An owner of format version 1 ignores it, and taints Partition.
+	EarlyWant *EarlyWant `json:"early_want,omitempty"`
+}
+
+// EarlyWant is the first want that EarlyTicks have caused for a partition of another realm. Both fields are those in the requesting realm.
+type EarlyWant struct {
+	ID       string       `json:"id"`
+	Position api.Position `json:"position"`
 }
 
 // TaintAdvanced is one step of the cascade described at Taint.
@@ -212,11 +263,18 @@ type TaintAdvanced struct {
 	Instances    []api.Instance `json:"instances,omitempty"`
 }
 
+// TaintRefused ends a taint of another realm before its first step.
+type TaintRefused struct {
+	Message string `json:"message"`
+}
+
 // BackfillCreated is the first event of a backfill.
 type BackfillCreated struct {
 	Partition string `json:"partition"`
 	Priority  int    `json:"priority,omitempty"`
 	MaxActive int    `json:"max_active,omitempty"`
+	// RequestedAt is the Request.Time of an imported backfill.
+	RequestedAt time.Time `json:"requested_at,omitzero"`
 }
 
 // BackfillProgress counts the wants of a backfill.
@@ -224,7 +282,7 @@ type BackfillProgress struct {
 	CreatedCount   int `json:"created_count"`
 	SatisfiedCount int `json:"satisfied_count"`
 	FailedCount    int `json:"failed_count"`
-	// Message says why a backfill of another realm failed without creating a want.
+	// Message says why the owner refused a backfill of another realm.
 	Message string `json:"message,omitempty"`
 }
 
@@ -241,6 +299,19 @@ type WorkerRegistered struct {
 	WorkerProcess
 	Slots  int      `json:"slots"`
 	Labels []string `json:"labels,omitempty"`
+	// FormatVersion is 0 for a worker of version 1. Renews is true if it calls api.Builds.RenewWorker.
+	FormatVersion format.Version `json:"format_version,omitempty"`
+	Renews        bool           `json:"renews,omitempty"`
+}
+
+// RegistrationMetadata is the metadata of a WorkerRegistered event. The node that authenticated the worker adds it.
+type RegistrationMetadata struct {
+	User string `json:"user"`
+}
+
+// QuarantineChanged publishes why a worker is quarantined. Reason is empty once it no longer is.
+type QuarantineChanged struct {
+	Reason string `json:"reason"`
 }
 
 // Assignment tells a worker about a run.
@@ -270,12 +341,26 @@ type Message struct {
 	CancelBackfill bool             `json:"cancel_backfill,omitempty"`
 }
 
-// StreamImported names the last event of another realm's Stream that has taken effect here.
+// StreamImported has an ImportCursor, or the IDs of outgoing taints that have taken effect in their owner and here.
 type StreamImported struct {
-	Stream     string         `json:"stream"`
-	Version    api.Version    `json:"version"`
-	Time       time.Time      `json:"time"`
-	Generation api.Generation `json:"generation,omitempty"`
+	ImportCursor
+	AppliedTaints []string `json:"applied_taints,omitempty"`
+}
+
+// ImportCursor names the last event of another realm's Stream that has taken effect here.
+type ImportCursor struct {
+	Stream  string        `json:"stream"`
+	Version api.Version   `json:"version"`
+	Time    time.Time     `json:"time"`
+	History api.HistoryID `json:"history,omitempty"`
+	// EventID is empty in format version 1.
+	EventID string `json:"event_id,omitempty"`
+}
+
+// Equal reports whether both cursors name the same event in the same history.
+func (c ImportCursor) Equal(other ImportCursor) bool {
+	c.Time, other.Time = c.Time.UTC(), other.Time.UTC()
+	return c == other
 }
 
 // MirrorsDeclared is the data of RelayedStream.

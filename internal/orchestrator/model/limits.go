@@ -14,6 +14,8 @@ const (
 	// At MaxOpenWants, wants from other realms fail and schedules wait; backfills wait at
 	// half of it. Wants that accepted work needs (inputs, rebuilds) are never refused.
 	MaxOpenWants = 200_000
+	// MaxChainLength bounds a chain of unbuilt partitions, each an input of the one before. It ends a recursion without a base case.
+	MaxChainLength = MaxOpenWants / 2
 	// At MaxOpenBackfills, backfills from other realms fail.
 	MaxOpenBackfills = 1_000
 	// At half of MaxOpenTaints, imports from other realms wait.
@@ -37,6 +39,16 @@ func (s *State) CountOpen(kind Kind) int {
 	return len(s.Wants)
 }
 
+// CountOutgoingTaints returns the count of taints that owner has yet to apply. MaxOpenTaints bounds it too.
+func (s *State) CountOutgoingTaints(owner string) (count int) {
+	for _, taint := range s.OutgoingTaints {
+		if partition.Realm(taint.Partition) == owner {
+			count++
+		}
+	}
+	return count
+}
+
 // CheckOpenCount returns api.CodeOverloaded if realm, with openCount open requests of kind, accepts no further one.
 func CheckOpenCount(realm string, kind Kind, openCount int) error {
 	if openCount < openLimits[kind] {
@@ -56,7 +68,7 @@ func ValidateReason(reason string) error {
 // isWithinLimits checks the fields that a taint step copies into its events, which must not exceed
 // api.MaxEventBytes. It is true for the success of every scheduled run, but a worker can append any record.
 func (r PartitionRecord) isWithinLimits() bool {
-	return max(len(r.RunID), len(r.Job)) <= api.MaxStreamBytes && len(r.DiscoveredInputs) <= api.MaxRunInputs &&
+	return max(len(r.RunID), len(r.Job), len(r.CodeVersion)) <= api.MaxStreamBytes && len(r.DiscoveredInputs) <= api.MaxRunInputs &&
 		!slices.ContainsFunc(r.DiscoveredInputs, func(name string) bool { return partition.Validate(name) != nil })
 }
 

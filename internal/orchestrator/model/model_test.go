@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
@@ -80,10 +80,10 @@ backfill/b BackfillCanceled! {}`)
 func FuzzDecodeCheckpoint(f *testing.F) {
 	f.Add([]byte(`{"State":{"Wants":{"a":{"partition":"/a"}},"Runs":{"r":null}}}`))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if _, err := model.DecodeCheckpoint(codec.EncodeEnvelope(1, payload)); err != nil {
-			require.ErrorIs(t, err, codec.ErrCorrupt)
+		if _, err := model.DecodeCheckpoint(bincodec.EncodeEnvelope(2, payload)); err != nil {
+			require.ErrorIs(t, err, bincodec.ErrCorrupt)
 		}
-		_, err := model.DecodeCheckpoint(codec.EncodeEnvelope(2, payload))
-		require.ErrorIs(t, err, codec.ErrNewerFormat)
+		_, err := model.DecodeCheckpoint(bincodec.EncodeEnvelope(3, payload))
+		require.ErrorIs(t, err, bincodec.ErrNewerFormat)
 	})
 }

@@ -6,28 +6,30 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
-// Rank orders wants. The want for a missing input inherits the best rank of
-// its parent partition, and is replaced when that rank changes.
-//
-// That one rule gives priority inheritance and cycle detection, also across
-// realms. Ranks are totally ordered, so the best rank on a dependency cycle
-// travels around it until a partition finds an input among its Ancestors.
+// maxRecordedAncestors bounds Rank.Ancestors. A realm of format version 1 fails a want that has 1,000.
+const maxRecordedAncestors = 500
+
+// Rank orders wants. A missing input inherits the best rank of the partitions that wait for it.
 type Rank struct {
-	// Background is set for backfills, which run after all other work.
+	// Background is set for backfills and rebuilds, which run after all other work.
 	Background bool `json:"background,omitempty"`
 	Priority   int  `json:"priority,omitempty"`
 	// The Root fields locate the event that created the want without a parent.
 	RootTime     time.Time    `json:"root_time"`
 	RootRealm    string       `json:"root_realm"`
 	RootPosition api.Position `json:"root_position"`
-	// Ancestors are the partitions from the root's to the parent.
+	// Ancestors end with the parent. In a want for another realm, which finds cycles with them, they start with the root's partition.
 	Ancestors []string `json:"ancestors,omitempty"`
+	// OmittedCount and OmittedCrossings are what SetAncestors has removed from a long path.
+	OmittedCount     int `json:"omitted_count,omitempty"`
+	OmittedCrossings int `json:"omitted_crossings,omitempty"`
 }
 
 // CompareRoots is negative if r runs before other. It ignores Ancestors.
-func (r Rank) CompareRoots(other Rank) int {
+func (r *Rank) CompareRoots(other *Rank) int {
 	if r.Background != other.Background {
 		if r.Background {
 			return 1
@@ -38,29 +40,38 @@ func (r Rank) CompareRoots(other Rank) int {
 		cmp.Compare(r.RootRealm, other.RootRealm), cmp.Compare(r.RootPosition, other.RootPosition))
 }
 
-// Compare is CompareRoots, with ties in depth-first order.
-func (r Rank) Compare(other Rank) int {
-	return cmp.Or(r.CompareRoots(other), slices.Compare(r.Ancestors, other.Ancestors))
+// CountAncestors returns the length of the path from the root.
+func (r *Rank) CountAncestors() int { return r.OmittedCount + len(r.Ancestors) }
+
+// CountCrossings returns how often the path from the root enters another realm.
+func (r *Rank) CountCrossings() int {
+	return r.OmittedCrossings + max(len(listEntries(r.Ancestors))-1, 0)
 }
 
-// ComputeRank returns the best rank among the target's wants, of which it must
-// have one, with the target itself as the last ancestor. The parameter
-// jobPriority is added to wants that have not inherited a rank.
-func (t *Target) ComputeRank(jobPriority int) Rank {
-	var best Rank
-	for index, want := range t.Wants {
-		rank := Rank{
-			Background: want.BackfillID != "", Priority: want.Priority + jobPriority,
-			RootTime: want.CreatedAt, RootPosition: want.Position,
-		}
-		rank.RootRealm, _ = api.SplitStream(want.Partition)
-		if want.InheritedRank != nil {
-			rank = *want.InheritedRank
-		}
-		rank.Ancestors = append(slices.Clip(rank.Ancestors), want.Partition)
-		if index == 0 || rank.Compare(best) < 0 {
-			best = rank
-		}
+// listEntries returns the first partition of path, and each one at which it enters another realm.
+func listEntries(path []string) []string {
+	return slices.CompactFunc(slices.Clone(path), func(first, second string) bool { return partition.Realm(first) == partition.Realm(second) })
+}
+
+// SetAncestors sets Ancestors to path, and the result of CountCrossings. Of a long path it keeps
+// the parent and the latest entries into a realm, of which every cycle across realms has one.
+func (r *Rank) SetAncestors(path []string, crossingCount int) {
+	r.Ancestors = path
+	if len(path) > maxRecordedAncestors {
+		entries := listEntries(path[:len(path)-1])
+		r.Ancestors = slices.Concat(entries[max(len(entries)+1-maxRecordedAncestors, 0):], path[len(path)-1:])
 	}
-	return best
+	r.OmittedCount += len(path) - len(r.Ancestors)
+	r.OmittedCrossings += crossingCount - r.CountCrossings()
+}
+
+// ComputeRank returns the rank with which the want was created. The parameter jobPriority is added unless the want has inherited one.
+func (w *Want) ComputeRank(jobPriority int) *Rank {
+	if w.InheritedRank != nil {
+		return w.InheritedRank
+	}
+	return &Rank{
+		Background: w.BackfillID != "" || w.Source == SourceTaint, Priority: w.Priority + jobPriority,
+		RootTime: w.CreatedAt, RootRealm: partition.Realm(w.Partition), RootPosition: w.Position,
+	}
 }

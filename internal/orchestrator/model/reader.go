@@ -8,13 +8,16 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 // Reader is api.Store.ReadStream on one node. Everything that has ended is read
 // through it on demand, so that State holds only what has not.
 type Reader func(request api.ReadStreamRequest) (api.StreamPage, error)
+
+// IsNotExported reports whether a Reader's error says that another realm has not exported the stream to this one.
+func IsNotExported(err error) bool { return api.CodeOf(err) == api.CodePermissionDenied }
 
 // ReadPage is a stale read that returns an empty page for a stream that does not exist.
 func (r Reader) ReadPage(request api.ReadStreamRequest) (api.StreamPage, error) {
@@ -38,18 +41,18 @@ func (r Reader) ReadEvent(stream string, version api.Version) (event api.Event, 
 // Exists reports whether stream has an event.
 func (r Reader) Exists(stream string) (bool, error) {
 	_, found, err := r.ReadEvent(stream, api.StreamEnd)
-	return found, err
+	return found || IsDeleted(err), IgnoreDeleted(err)
 }
 
 // IsSealed reports whether the last event of stream seals it.
 func (r Reader) IsSealed(stream string) (bool, error) {
 	last, _, err := r.ReadEvent(stream, api.StreamEnd)
-	return last.Seal, err
+	return last.Seal || IsDeleted(err), IgnoreDeleted(err)
 }
 
 // VisitEvents calls visit for the events of stream from the given version, until it returns false or an error.
 func (r Reader) VisitEvents(stream string, from api.Version, visit func(api.Event) (bool, error)) error {
-	for request := (api.ReadStreamRequest{Stream: stream, From: new(from), FoundingID: new(api.CurrentFounding)}); ; {
+	for request := (api.ReadStreamRequest{Stream: stream, From: new(from), History: api.CurrentHistory}); ; {
 		page, err := r.ReadPage(request)
 		for _, event := range page.Events {
 			if continues, err := visit(event); !continues || err != nil {
@@ -81,23 +84,24 @@ func (r Reader) VisitConsumers(realm, runID string, from api.Version, visit func
 // ReadLatest returns the data of the last well-formed event of eventType, or
 // the zero value, and the last version of stream.
 func ReadLatest[T any](reader Reader, stream, eventType string) (T, api.Version, error) {
-	data, _, last, err := findLatest[T](reader, stream, func(candidate string) bool { return candidate == eventType })
+	data, _, last, err := findLatest[T](reader, stream, api.StreamEnd, func(candidate string) bool { return candidate == eventType })
 	return data, last.Version, err
 }
 
-func findLatest[T any](reader Reader, stream string, acceptsType func(string) bool) (data T, event, last api.Event, err error) {
+func findLatest[T any](reader Reader, stream string, from api.Version, acceptsType func(string) bool) (data T, event, last api.Event, err error) {
 	last.Version = api.NoStream
-	for version := api.StreamEnd; version >= 0; version = event.Version - 1 {
-		if event, _, err = reader.ReadEvent(stream, version); err != nil {
+	for version := from; version >= 0; version = event.Version - 1 {
+		event, _, err = reader.ReadEvent(stream, version)
+		if err != nil {
 			break
 		}
-		if version == api.StreamEnd {
+		if version == from {
 			last = event
 		}
 		if !acceptsType(event.Type) {
 			continue
 		}
-		if decoded, err := Decode[T](event); err == nil || errors.Is(err, codec.ErrNewerFormat) {
+		if decoded, err := Decode[T](event); err == nil || errors.Is(err, bincodec.ErrNewerFormat) {
 			return decoded, event, last, err
 		}
 	}
@@ -109,22 +113,33 @@ func (r Reader) ReadJobs(realm string, catalog CatalogPublished) ([]*Job, error)
 	var jobs []*Job
 	for _, name := range slices.Sorted(maps.Keys(catalog.Jobs)) {
 		event, _, err := r.ReadEvent(KindJob.Stream(realm, name), catalog.Jobs[name])
-		if err = cmp.Or(err, checkFormat(event)); err != nil && api.CodeOf(err) != api.CodeInvalidArgument {
+		err = cmp.Or(err, checkFormat(event))
+		if err != nil && api.CodeOf(err) != api.CodeInvalidArgument {
 			return nil, err
 		}
-		if job, err := DecodeJob(event); err == nil && event.Type == TypeJobDefined {
+		if job, err := DecodeJob(event); err == nil && IsJobDefinition(event.Type) {
 			jobs = append(jobs, job)
 		}
 	}
 	return jobs, nil
 }
 
-// ReadWant returns the first event of a want, with its Outcome if it has ended. It returns nil if the want does not exist or is malformed.
+// ReadPublishedJobs returns the jobs of the last catalog of realm, and the last version of its stream.
+func (r Reader) ReadPublishedJobs(realm string) (JobSet, api.Version, error) {
+	catalog, version, err := ReadLatest[CatalogPublished](r, CatalogStream(realm), TypeCatalogPublished)
+	if err != nil {
+		return nil, version, err
+	}
+	jobs, err := r.ReadJobs(realm, catalog)
+	return jobs, version, err
+}
+
+// ReadWant returns the first event of a want, with its Outcome if it has ended. It returns nil if the want does not exist, is malformed or is deleted.
 func (r Reader) ReadWant(realm, id string) (*Want, error) {
 	stream := KindWant.Stream(realm, id)
 	page, err := r.ReadPage(api.ReadStreamRequest{Stream: stream, Limit: 1})
 	if len(page.Events) == 0 {
-		return nil, err
+		return nil, IgnoreDeleted(err)
 	}
 	want, err := DecodeWant(page.Events[0])
 	if err != nil {
@@ -139,6 +154,15 @@ func (r Reader) ReadWant(realm, id string) (*Want, error) {
 		want.Outcome = &outcome
 	}
 	return want, nil
+}
+
+// ReadImportPosition returns the position at which owner has imported the want of origin, or 0.
+func (r Reader) ReadImportPosition(owner, origin string, want EarlyWant) (api.Position, error) {
+	first, _, err := r.ReadEvent(KindWant.Stream(owner, ImportedID(origin, want.ID)), 0)
+	if IsUnreadable(err) {
+		return 0, nil
+	}
+	return first.Position, IgnoreDeleted(err)
 }
 
 // PartitionHead is the current record of a partition.
@@ -162,7 +186,12 @@ func (h PartitionHead) IsInstance(runID string) bool {
 
 // ReadPartition returns the head of a partition of any readable realm.
 func (r Reader) ReadPartition(name string) (PartitionHead, error) {
-	record, event, last, err := findLatest[PartitionRecord](r, PartitionStream(name), func(eventType string) bool {
+	return r.ReadPartitionAt(name, api.StreamEnd)
+}
+
+// ReadPartitionAt returns the head that a partition had at a version of its stream.
+func (r Reader) ReadPartitionAt(name string, version api.Version) (PartitionHead, error) {
+	record, event, last, err := findLatest[PartitionRecord](r, PartitionStream(name), version, func(eventType string) bool {
 		_, found := PartitionTypes.FindState(eventType)
 		return found
 	})

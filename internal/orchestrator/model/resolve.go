@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
@@ -16,6 +17,10 @@ type Resolution struct {
 	// Inputs are built and Missing are not. Both are in name order.
 	Inputs  []Input
 	Missing []string
+	// MissingOptional is the part of Missing that only optional_inputs names. The scheduler moves those to Omitted at their deadline.
+	MissingOptional, Omitted []string
+	// Required has the inputs that are not optional, in name order.
+	Required []string
 	// Failure says why the partition cannot be built.
 	Failure string
 }
@@ -25,13 +30,18 @@ func DescribeMissingJob(name string) string {
 	return FormatMessage("no job matches partition %q; see `realmlog job list`", name)
 }
 
+// HeadReader is Reader.ReadPartition, or a cache of it.
+type HeadReader func(name string) (PartitionHead, error)
+
 // Resolve reads the heads of a partition of the jobs' realm, of its declared
-// inputs and of discoveredInputs.
-func (jobs JobSet) Resolve(reader Reader, name string, discoveredInputs []string) (resolution Resolution, err error) {
-	if resolution.Head, err = reader.ReadPartition(name); err != nil || resolution.Head.State == api.PartitionBuilt {
+// inputs and of discoveredInputs. The declared inputs take their time zones from definedJobs, and their realms from matchRealms.
+func (jobs JobSet) Resolve(readHead HeadReader, name string, discoveredInputs []string, definedJobs JobSet, matchRealms func(pattern string) ([]string, error)) (resolution Resolution, err error) {
+	resolution.Head, err = readHead(name)
+	if err != nil || resolution.Head.State == api.PartitionBuilt {
 		return resolution, err
 	}
-	if resolution.Job, resolution.Parameters = jobs.FindJob(name); resolution.Job == nil {
+	resolution.Job, resolution.Parameters = jobs.FindJob(name)
+	if resolution.Job == nil {
 		resolution.Failure = DescribeMissingJob(name)
 		return resolution, nil
 	}
@@ -39,10 +49,9 @@ func (jobs JobSet) Resolve(reader Reader, name string, discoveredInputs []string
 		resolution.Failure = resolution.Head.Message
 		return resolution, nil
 	}
-	inputs, err := resolution.Job.Spec.ExpandInputs(partition.Realm(name), resolution.Parameters)
-	if err == nil {
-		err = resolution.readInputs(reader, mergeNames(inputs, discoveredInputs))
-	}
+	err = resolution.resolveInputs(readHead, discoveredInputs, jobspec.InputScope{
+		Realm: partition.Realm(name), Values: resolution.Parameters, FindZone: definedJobs.FindZone, MatchRealms: matchRealms,
+	})
 	if code := api.CodeOf(err); code == api.CodeInvalidArgument || code == api.CodeUnknownRealm {
 		resolution.Failure = FormatMessage("inputs of %s: %s", name, api.AsError(err, code).Message)
 		return resolution, nil
@@ -50,7 +59,32 @@ func (jobs JobSet) Resolve(reader Reader, name string, discoveredInputs []string
 	return resolution, err
 }
 
-func (r *Resolution) readInputs(reader Reader, inputs []string) error {
+func (r *Resolution) resolveInputs(readHead HeadReader, discoveredInputs []string, scope jobspec.InputScope) error {
+	required, err := scope.ExpandInputs(r.Job.Info.Inputs)
+	if err != nil {
+		return err
+	}
+	optional, err := scope.ExpandInputs(r.Job.Info.OptionalInputs)
+	if err != nil {
+		return err
+	}
+	r.Required = mergeNames(required, discoveredInputs)
+	err = r.readInputs(readHead, mergeNames(r.Required, optional))
+	for _, input := range r.Missing {
+		if _, isRequired := slices.BinarySearch(r.Required, input); !isRequired {
+			r.MissingOptional = append(r.MissingOptional, input)
+		}
+	}
+	return err
+}
+
+// ExcludeInputs makes the built optional inputs in names count as missing.
+func (r *Resolution) ExcludeInputs(names []string) {
+	r.Inputs = slices.DeleteFunc(r.Inputs, func(input Input) bool { return slices.Contains(names, input.Partition) })
+	r.Missing, r.MissingOptional = mergeNames(r.Missing, names), mergeNames(r.MissingOptional, names)
+}
+
+func (r *Resolution) readInputs(readHead HeadReader, inputs []string) error {
 	if len(inputs) > api.MaxRunInputs {
 		return api.Errorf(api.CodeInvalidArgument, "there are %d; the limit is %d", len(inputs), api.MaxRunInputs)
 	}
@@ -58,20 +92,20 @@ func (r *Resolution) readInputs(reader Reader, inputs []string) error {
 		if err := partition.Validate(input); err != nil {
 			return err
 		}
-		head, err := reader.ReadPartition(input)
+		head, err := readHead(input)
 		switch {
+		case IsNotExported(err):
+			// A want makes the owner export it.
+			r.Missing = append(r.Missing, input)
 		case err != nil:
 			return err
 		case head.State == api.PartitionBuilt:
-			r.Inputs = append(r.Inputs, Input{Instance: api.Instance{Partition: input, RunID: head.RunID}, Version: head.Version, Output: head.Output})
+			r.Inputs = append(r.Inputs, Input{
+				Instance: api.Instance{Partition: input, RunID: head.RunID}, Version: head.Version, Output: head.Output, CodeVersion: head.CodeVersion, job: head.Job,
+			})
 		default:
 			r.Missing = append(r.Missing, input)
 		}
 	}
 	return nil
-}
-
-// HasInput reports whether name is among Inputs.
-func (r *Resolution) HasInput(name string) bool {
-	return slices.ContainsFunc(r.Inputs, func(input Input) bool { return input.Partition == name })
 }

@@ -7,14 +7,16 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 // State is the fold of one realm's own orchestrator streams. Requests of other
 // realms enter it only as local events that the scheduler imports.
 //
-// It holds nothing that has ended: a want, run, taint or backfill leaves it with
-// the event that seals its stream. Only Apply modifies it, and it is consistent
+// Apart from RevokedRuns it holds nothing that has ended: a want, run, taint or backfill
+// leaves it with the event that seals its stream. Only Apply modifies it, and it is consistent
 // between appends. It is not safe for concurrent use.
 type State struct {
 	Realm string
@@ -31,15 +33,38 @@ type State struct {
 	Workers   map[string]*Worker
 	Taints    map[string]*Taint
 	Backfills map[string]*Backfill
+	// RevokedRuns have ended, but their jobs may still have processes. See revoked_runs.go.
+	RevokedRuns map[string]*Run
+	// Timeline has the steps of the realm clock.
+	Timeline Timeline
 	// Imports is keyed by another realm's stream.
-	Imports map[string]StreamImported
+	Imports map[string]ImportCursor
+	// OutgoingTaints name other realms' partitions. One is removed once its owner has applied it and the invalidations are imported.
+	OutgoingTaints map[string]*Taint
+	// LastTaintPosition is that of the last TaintCreated event.
+	LastTaintPosition api.Position
+	// HasRemoteInputs is true once a run has had an input of another realm.
+	HasRemoteInputs bool
+	// EndsSinceListing counts the wants and runs that have ended since the last OpenItemsListed event.
+	EndsSinceListing int
+	// InputFailures is keyed by the input's partition.
+	InputFailures map[string]InputFailure
+	// Stale and InputWatches are keyed by partition.
+	Stale        map[string]*Stale
+	InputWatches map[string]*InputWatch
+	// SourcePositions is as in SourcesScanned, for the active jobs.
+	SourcePositions map[string]api.Position
+	// UnscannedJobs has the keys of the jobs whose rebuild is requested and has no InstancesScanned event yet.
+	UnscannedJobs map[string]bool
 
 	// The remaining fields are indexes over those above.
-	activeJobs JobSet
-	// inputWants is keyed by parent partition, then by input partition.
-	inputWants map[string]map[string]*Want
+	activeJobs, definedJobs JobSet
+	// inputWants is keyed by partition.
+	inputWants map[string][]*Want
 	loads      map[Key]Load
 	observe    func(Key)
+	// revokedByPartition indexes RevokedRuns.
+	revokedByPartition map[string]*Run
 }
 
 // Key names a part of the State: a job, want, run, worker, taint or backfill,
@@ -86,32 +111,31 @@ type Want struct {
 	CancelRequested bool
 }
 
-// Parent returns the local partition that needs the want's partition as an input, if any.
-func (w *Want) Parent() string {
-	if w.Source != SourceInput || w.InheritedRank == nil || len(w.InheritedRank.Ancestors) == 0 {
-		return ""
-	}
-	return w.InheritedRank.Ancestors[len(w.InheritedRank.Ancestors)-1]
-}
-
 // Target is a local partition that has a live run, or wants without an Outcome.
 // It is deleted when it has neither, so a later want starts with the first attempt.
 type Target struct {
 	// Wants are in creation order.
-	Wants            []*Want `json:"-"`
-	Run              *Run    `json:"-"`
-	FailedAttempts   int
-	FailedWorker     string
+	Wants          []*Want `json:"-"`
+	Run            *Run    `json:"-"`
+	FailedAttempts int
+	Failures       FailureHistory
+	// DeferredFailure is nil unless the only attempt has failed and may be refunded.
+	DeferredFailure *DeferredFailure `json:",omitempty"`
+	// RetryAt is RetryDelay after the failure at RetryPosition.
 	RetryAt          time.Time
+	RetryDelay       time.Duration
+	RetryPosition    api.Position
 	DiscoveredInputs []string
+	// LastRunEnd is the position at which its last run ended.
+	LastRunEnd api.Position
 }
 
 // Run is a live run.
 //
-// Its silence is measured by the lease clock. The scheduler appends
+// HeartbeatAge is measured by the lease clock. The scheduler appends
 // LeaseClockAdvanced with the monotonic time since its previous one was
-// acknowledged. A run's first such event after it was heard from adds nothing,
-// and each later one adds to Silence. So Silence never exceeds the real time
+// acknowledged. A run's first such event after its last heartbeat adds nothing,
+// and each later one adds to HeartbeatAge. So HeartbeatAge never exceeds the real time
 // since the worker sent its last event, barely grows while the store is not
 // writable, and is kept across scheduler failovers.
 type Run struct {
@@ -120,8 +144,8 @@ type Run struct {
 	// WorkerNonce is that of the worker's registration when the run was scheduled or started.
 	WorkerNonce string
 	// Version is the last version of the run stream. The run has started if it is above 0.
-	Version api.Version
-	Silence time.Duration
+	Version      api.Version
+	HeartbeatAge time.Duration
 	// Renewed is true if the run stream has grown since the lease clock last advanced.
 	Renewed bool
 }
@@ -136,15 +160,21 @@ type Worker struct {
 	Draining bool
 	// InactiveSince is the position at which the worker was last lost or stopped.
 	InactiveSince api.Position
+	// User appended the registration. It is empty without authentication.
+	User string
+	// Streaks is keyed by job name, and decides the quarantine.
+	Streaks map[string]FailureStreak `json:",omitempty"`
+	// PublishedQuarantine is the last reason in the worker's stream, where other realms read it.
+	PublishedQuarantine string
 }
 
-// Accepts reports whether the worker is given runs of job.
+// Accepts reports whether the worker is given runs of job. One of format version 1 would ignore its code and record no version.
 func (w *Worker) Accepts(job *Job) bool {
-	return w.State == api.WorkerReady && !w.Draining &&
+	return w.State == api.WorkerReady && !w.Draining && (w.FormatVersion >= format.V2 || !NeedsWorkerV2(&job.Info)) &&
 		!slices.ContainsFunc(job.Info.Labels, func(label string) bool { return !slices.Contains(w.Labels, label) })
 }
 
-// Taint is a taint of local partitions that has not been fully applied.
+// Taint is a taint that has not been fully applied.
 //
 // The cascade is a breadth-first search in bounded steps. An instance's
 // consumers are read only after its own taint has committed; from then on no
@@ -158,12 +188,14 @@ type Taint struct {
 	// and NextConsumer is the next version of the first one's consumer stream.
 	Frontier     []api.Instance
 	NextConsumer api.Version
+
+	roots partition.Range
 }
 
-// FindOldestTaint returns the taint that the realm is applying, or nil.
+// FindOldestTaint returns the taint that the realm is applying, or nil. One with an EarlyWant has no cascade: the scheduler creates other taints for it.
 func (s *State) FindOldestTaint() (oldest *Taint) {
 	for _, taint := range s.Taints {
-		if oldest == nil || taint.Position < oldest.Position {
+		if taint.EarlyWant == nil && (oldest == nil || taint.Position < oldest.Position) {
 			oldest = taint
 		}
 	}
@@ -183,16 +215,19 @@ type Load struct{ Total, Background int }
 
 // Add returns the load with count more runs.
 func (l Load) Add(count int, background bool) Load {
-	if l.Total += count; background {
+	l.Total += count
+	if background {
 		l.Background += count
 	}
 	return l
 }
 
 // ListLoadKeys returns the keys under which the run counts toward a Load.
-func (r *RunScheduled) ListLoadKeys() [2]Key {
-	return [2]Key{{KindWorker, r.Worker}, {KindJob, r.Job.Name}}
+func (r *RunScheduled) ListLoadKeys() [3]Key {
+	return [3]Key{{KindWorker, r.Worker}, {KindJob, r.Job.Name}, newJobOnWorkerKey(r.Job.Name, r.Worker)}
 }
+
+func newJobOnWorkerKey(job, worker string) Key { return Key{KindRun, job + "/" + worker} }
 
 // NewState returns the state of a realm without events.
 func NewState(realm string) *State {
@@ -200,8 +235,10 @@ func NewState(realm string) *State {
 		Realm: realm, Epoch: api.NoStream,
 		Jobs: map[string]*Job{}, LastTicks: map[string]time.Time{}, Wants: map[string]*Want{}, Runs: map[string]*Run{},
 		Targets: map[string]*Target{}, Workers: map[string]*Worker{}, Taints: map[string]*Taint{},
-		Backfills: map[string]*Backfill{}, Imports: map[string]StreamImported{},
-		inputWants: map[string]map[string]*Want{}, loads: map[Key]Load{},
+		Backfills: map[string]*Backfill{}, Imports: map[string]ImportCursor{}, OutgoingTaints: map[string]*Taint{},
+		InputFailures: map[string]InputFailure{}, inputWants: map[string][]*Want{}, loads: map[Key]Load{},
+		RevokedRuns: map[string]*Run{}, revokedByPartition: map[string]*Run{},
+		Stale: map[string]*Stale{}, InputWatches: map[string]*InputWatch{}, SourcePositions: map[string]api.Position{}, UnscannedJobs: map[string]bool{},
 	}
 }
 
@@ -231,8 +268,12 @@ func (jobs JobSet) FindJob(partition string) (*Job, map[string]string) {
 	return nil, nil
 }
 
-// InputWants returns the current wants for the inputs of parent, by partition. The caller must not modify it.
-func (s *State) InputWants(parent string) map[string]*Want { return s.inputWants[parent] }
+// DeclaresInput reports whether one of the jobs applies to realm and can have another realm's partition name as an input.
+func (jobs JobSet) DeclaresInput(realm, name string) bool {
+	return slices.ContainsFunc(jobs, func(job *Job) bool {
+		return job.Spec.AppliesTo(job.Info.Realm, realm) && job.Spec.DeclaresRemoteInput(name)
+	})
+}
 
 // indexJobs orders the jobs that apply here: local ones first, which replace imported ones of the same name.
 func (s *State) indexJobs() {
@@ -245,6 +286,12 @@ func (s *State) indexJobs() {
 				names[job.Info.Name] = true
 				s.activeJobs = append(s.activeJobs, job)
 			}
+		}
+	}
+	s.definedJobs = slices.Clone(s.activeJobs)
+	for _, key := range keys {
+		if !slices.Contains(s.activeJobs, s.Jobs[key]) {
+			s.definedJobs = append(s.definedJobs, s.Jobs[key])
 		}
 	}
 }

@@ -22,6 +22,12 @@ const (
 	KindBackfill Kind = "backfill"
 	// KindPartition has a PATH.
 	KindPartition Kind = "partition"
+	// KindStale has the PATH of a partition.
+	KindStale Kind = "stale"
+	// KindCode has the hash of a job's directory, and holds chunks of its archive.
+	KindCode Kind = "code"
+	// KindPresence has a worker name, and holds the renewals that reached a node other than the leader.
+	KindPresence Kind = "presence"
 	// KindOutput and KindLog have a run ID, and hold chunks of bytes.
 	KindOutput Kind = "output"
 	KindLog    Kind = "log"
@@ -75,6 +81,12 @@ func InvalidationStream(realm string) string { return KindScheduler.Stream(realm
 
 // RelayedStream returns the stream whose last event lists the realms that realm mirrors, for those that read it through a relay.
 func RelayedStream(realm string) string { return KindScheduler.Stream(realm, "relayed") }
+
+// OpenItemsStream returns the stream of the OpenItemsListed events of realm.
+func OpenItemsStream(realm string) string { return KindScheduler.Stream(realm, "open") }
+
+// HistoryStream returns the stream that has one event for the bootstrap and for each restore of realm.
+func HistoryStream(realm string) string { return realm + "/$realm" }
 
 // GeneratedIDPrefix starts every ID that the scheduler generates, and no ID from a client.
 const GeneratedIDPrefix = "@"

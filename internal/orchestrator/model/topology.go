@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 // Topology names the other realms that a realm can read.
@@ -12,16 +13,23 @@ type Topology struct {
 	Mirrored, Relayed []string
 	// Unindexed are those whose index is behind, so that a read of their streams would wait.
 	Unindexed []string
+	// Statuses is keyed by mirrored realm.
+	Statuses map[string]api.MirrorStatus
+	// FormatVersion and Clock are those of the local realm.
+	FormatVersion format.Version
+	Clock         api.ClockStatus
 }
 
 // NewTopology returns the topology that status describes.
 func NewTopology(status api.Status) Topology {
-	var topology Topology
+	topology := Topology{FormatVersion: format.Version(status.FormatVersion), Clock: status.Clock}
 	linked := make(map[string]bool, len(status.Links))
 	for _, link := range status.Links {
 		linked[link.Realm] = true
 	}
+	topology.Statuses = make(map[string]api.MirrorStatus, len(status.Mirrors))
 	for _, mirror := range status.Mirrors {
+		topology.Statuses[mirror.Realm] = mirror
 		topology.Mirrored = append(topology.Mirrored, mirror.Realm)
 		if mirror.UnindexedEvents > 0 {
 			topology.Unindexed = append(topology.Unindexed, mirror.Realm)
@@ -42,8 +50,19 @@ func (t Topology) CheckDelivery(reader Reader, local, owner string) (isConfirmed
 		return true, nil
 	}
 	declared, lastVersion, err := ReadLatest[MirrorsDeclared](reader, RelayedStream(owner), TypeMirrorsDeclared)
-	if isConfirmed = slices.Contains(declared.Realms, local); err == nil && lastVersion != api.NoStream && !isConfirmed {
+	isConfirmed = slices.Contains(declared.Realms, local)
+	if err == nil && lastVersion != api.NoStream && !isConfirmed {
 		err = api.Errorf(api.CodeFailedPrecondition, "realm %q does not mirror realm %q, so it would never act on the request", owner, local)
 	}
 	return isConfirmed, err
+}
+
+// MatchRealms returns those of local and the mirrored realms that match pattern and are not retired.
+func (t Topology) MatchRealms(local, pattern string) ([]string, error) {
+	if t.Statuses == nil {
+		return nil, api.Errorf(api.CodeUnavailable, "the mirrors of realm %q are not known yet", local)
+	}
+	return slices.DeleteFunc(append([]string{local}, t.Mirrored...), func(realm string) bool {
+		return t.Statuses[realm].Retired || api.ValidateRealm(realm) != nil || !api.MatchRealm([]string{pattern}, realm)
+	}), nil
 }

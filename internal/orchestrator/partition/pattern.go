@@ -66,15 +66,3 @@ func (p *Pattern) Match(path string) (values map[string]string, matches bool) {
 func (p *Pattern) Overlaps(other *Pattern) bool {
 	return GlobsOverlap(variableSyntax.ReplaceAllLiteralString(p.text, "?*"), variableSyntax.ReplaceAllLiteralString(other.text, "?*"))
 }
-
-// Substitute replaces the variables of template by their values.
-func Substitute(template string, values map[string]string) (result string, err error) {
-	result = variableSyntax.ReplaceAllStringFunc(template, func(reference string) string {
-		value, found := values[strings.Trim(reference, "{}")]
-		if !found {
-			err = fmt.Errorf("%.255q uses %s, which is not a variable of the partition pattern", template, reference)
-		}
-		return value
-	})
-	return result, err
-}

@@ -3,6 +3,7 @@ package partition
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"regexp"
 	"strconv"
 	"strings"
@@ -26,39 +27,37 @@ type Range struct {
 	literals  []string
 	sequences []sequence
 	count     int
+	// listCombinations is the product of the lengths of the lists.
+	listCombinations int
 }
 
 type sequence struct {
 	count  int
 	format func(index int) string
 	isList bool
+	// formatOffset is set for local times, and returns the value of OffsetVerb.
+	formatOffset func(index int) string
 }
 
 // ParseRange parses a range of at most maxCount REALM/PATH names, and validates them.
-func ParseRange(text string, maxCount int) (Range, error) {
+// The range is empty if its time zone skips all its local times.
+func ParseRange(text string, maxCount int) (result Range, err error) {
 	if len(text) > maxRangeBytes {
 		return Range{}, api.Errorf(api.CodeInvalidArgument, "partition range has %d bytes; the limit is %d", len(text), maxRangeBytes)
 	}
-	result := Range{literals: []string{text}, count: 1}
-	listCombinations := 1
-	for _, braces := range braceSyntax.FindAllString(text, -1) {
-		parsed, err := parseSequence(braces[1 : len(braces)-1])
-		if err != nil {
-			return Range{}, api.Errorf(api.CodeInvalidArgument, "%.255s in partition range %.255q %v", braces, text, err)
-		}
-		if parsed.count > maxCount/result.count {
-			return Range{}, api.Errorf(api.CodeInvalidArgument, "partition range %.255q names more than %d partitions", text, maxCount)
-		}
-		if parsed.isList {
-			if listCombinations *= parsed.count; listCombinations > maxListCombinations {
-				return Range{}, api.Errorf(api.CodeInvalidArgument, "the lists of partition range %.255q have more than %d combinations", text, maxListCombinations)
-			}
-		}
-		last := len(result.literals) - 1
-		before, after, _ := strings.Cut(result.literals[last], braces)
-		result.literals = append(result.literals[:last], before, after)
-		result.sequences = append(result.sequences, parsed)
-		result.count *= parsed.count
+	switch names, zone, _ := strings.Cut(text, zoneSeparator); {
+	case zone != "":
+		result, err = splitZonedRange(names, zone, maxCount)
+	case strings.Contains(text, OffsetVerb):
+		err = errors.New("has %z, but no schedule gives its partitions a time_zone; end it with one, such as @Europe/Amsterdam")
+	default:
+		result, err = splitRange(text, maxCount)
+	}
+	if err != nil {
+		return Range{}, api.Errorf(api.CodeInvalidArgument, "partition range %.255q %v", text, err)
+	}
+	if result.count == 0 {
+		return Range{}, nil
 	}
 	if err := result.validateNames(result.literals[0], 0); err != nil {
 		return Range{}, err
@@ -66,11 +65,54 @@ func ParseRange(text string, maxCount int) (Range, error) {
 	return result, nil
 }
 
-// ParseRealmRange is ParseRange for a range within one realm, which Realm(text) then returns.
+// splitRange parses the brace expressions of text. Its error is a predicate whose subject is the range.
+func splitRange(text string, maxCount int) (Range, error) {
+	result := Range{literals: []string{""}, count: 1, listCombinations: 1}
+	err := result.appendText(text, maxCount)
+	return result, err
+}
+
+func (r *Range) appendText(text string, maxCount int) error {
+	for _, braces := range braceSyntax.FindAllString(text, -1) {
+		parsed, err := parseSequence(braces[1 : len(braces)-1])
+		if err != nil {
+			return fmt.Errorf("has %.255s, which %w", braces, err)
+		}
+		before, after, _ := strings.Cut(text, braces)
+		r.literals[len(r.literals)-1] += before
+		if err := r.appendSequence(parsed, maxCount); err != nil {
+			return err
+		}
+		text = after
+	}
+	r.literals[len(r.literals)-1] += text
+	return nil
+}
+
+func (r *Range) appendSequence(next sequence, maxCount int) error {
+	if next.count > maxCount/r.count {
+		return fmt.Errorf("names more than %d partitions", maxCount)
+	}
+	if next.isList {
+		r.listCombinations *= next.count
+	}
+	if r.listCombinations > maxListCombinations {
+		return fmt.Errorf("has lists with more than %d combinations", maxListCombinations)
+	}
+	r.literals = append(r.literals, "")
+	r.sequences = append(r.sequences, next)
+	r.count *= next.count
+	return nil
+}
+
+// ParseRealmRange is ParseRange for a non-empty range within one realm, which Realm(text) then returns.
 func ParseRealmRange(text string, maxCount int) (Range, error) {
 	names, err := ParseRange(text, maxCount)
 	if err == nil && strings.Contains(Realm(text), "{") {
 		err = api.Errorf(api.CodeInvalidArgument, "partition range %.255q must start with one realm; make one request per realm", text)
+	}
+	if err == nil && names.count == 0 {
+		err = api.Errorf(api.CodeInvalidArgument, "partition range %.255q has only local times that its time zone skips", text)
 	}
 	return names, err
 }
@@ -79,7 +121,7 @@ func ParseRealmRange(text string, maxCount int) (Range, error) {
 // interval differ only in digits, so its last and longest value stands for all.
 func (r Range) validateNames(prefix string, depth int) error {
 	if depth == len(r.sequences) {
-		return Validate(prefix)
+		return Validate(strings.ReplaceAll(prefix, OffsetVerb, "-0000"))
 	}
 	current := r.sequences[depth]
 	first := current.count - 1
@@ -99,13 +141,27 @@ func (r Range) Len() int { return r.count }
 
 // At returns the name at index. The last brace expression varies fastest.
 func (r Range) At(index int) string {
-	name := r.literals[len(r.sequences)]
+	name, offset := r.literals[len(r.sequences)], ""
 	for depth := len(r.sequences) - 1; depth >= 0; depth-- {
 		current := r.sequences[depth]
 		name = r.literals[depth] + current.format(index%current.count) + name
+		if current.formatOffset != nil {
+			offset = current.formatOffset(index % current.count)
+		}
 		index /= current.count
 	}
-	return name
+	return strings.ReplaceAll(name, OffsetVerb, offset)
+}
+
+// All returns the names in order.
+func (r Range) All() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for index := range r.count {
+			if !yield(r.At(index)) {
+				return
+			}
+		}
+	}
 }
 
 func parseSequence(text string) (sequence, error) {

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -14,46 +13,6 @@ const (
 	// backfillRefillDivisor delays an expansion until that fraction of max_active is free.
 	backfillRefillDivisor = 8
 )
-
-func (s *Scheduler) planSchedules() {
-	for _, job := range s.state.ActiveJobs() {
-		if key := (model.Key{Kind: model.KindSchedule, Name: job.Key}); job.Spec.Ticks != nil && s.countOpen(model.KindWant) < model.MaxOpenWants {
-			s.attemptStep(key, func() error { return s.fireTicks(key, job) })
-		}
-	}
-}
-
-// fireTicks records each due tick in one append with its wants, so it fires once.
-func (s *Scheduler) fireTicks(key model.Key, job *model.Job) error {
-	due := job.Spec.Ticks.ListDue(s.state.LastTicks[job.Key], s.environment.RealmTime)
-	if len(due) == 0 {
-		return nil
-	}
-	batch := s.addDecision(key)
-	for ; len(due) > 0 && !batch.IsFull(); due = due[1:] {
-		batch.Add(model.KindSchedule.Stream(s.state.Realm, job.Key), api.AnyVersion, model.TypeScheduleFired, model.ScheduleFired{Tick: due[0]})
-		if err := s.createTickWants(batch, job, due[0]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Scheduler) createTickWants(batch *model.Batch, job *model.Job, tick time.Time) error {
-	names, err := job.Spec.Ticks.ExpandPartitions(s.state.Realm, tick)
-	for index := range names.Len() {
-		id := fmt.Sprintf("%stick:%s:%s:%d", model.GeneratedIDPrefix, job.Info.Name, tick.Format("20060102T150405Z"), index)
-		// The tick may have fired for a job of the same name that this one has replaced.
-		exists, err := s.environment.Reader.Exists(model.KindWant.Stream(s.state.Realm, id))
-		if err != nil {
-			return err
-		}
-		if !exists {
-			batch.CreateWant(id, model.WantCreated{Partition: names.At(index), Source: model.SourceSchedule, TTL: job.Info.Schedule.TTL})
-		}
-	}
-	return err
-}
 
 func (s *Scheduler) planBackfills(recordsProgress bool) {
 	for _, backfill := range model.SortByCreation(s.state.Backfills) {
@@ -82,11 +41,26 @@ func (s *Scheduler) advanceBackfill(key model.Key, backfill *model.Backfill, rec
 	if !needsRefill && (!recordsProgress || progress == backfill.Recorded) {
 		return nil
 	}
+	var partitions []string
+	for index := range min(remainingCount, maxActive-progress.CountActive(), api.MaxAppendEvents) {
+		partitions = append(partitions, names.At(progress.CreatedCount+index))
+	}
+	// A range can have api.MaxBackfillPartitions names, so each is checked when it is due, not at the import.
+	if origin, _, isImported := model.SplitImportedID(backfill.ID); isImported {
+		if _, progress.Message, err = s.checkExport(origin, partitions...); err != nil {
+			return err
+		}
+	}
 	batch := s.addDecision(key)
-	for ; progress.CreatedCount < names.Len() && progress.CountActive() < maxActive && !batch.IsFull(); progress.CreatedCount++ {
+	if progress.Message != "" {
+		batch.EndBackfill(backfill.ID, api.BackfillFailed, progress)
+		return nil
+	}
+	for ; len(partitions) > 0 && !batch.IsFull(); partitions = partitions[1:] {
 		batch.CreateWant(fmt.Sprintf("%sbackfill:%s:%d", model.GeneratedIDPrefix, backfill.ID, progress.CreatedCount), model.WantCreated{
-			Partition: names.At(progress.CreatedCount), Source: model.SourceBackfill, Priority: backfill.Priority, BackfillID: backfill.ID,
+			Partition: partitions[0], Source: model.SourceBackfill, Priority: backfill.Priority, BackfillID: backfill.ID,
 		})
+		progress.CreatedCount++
 	}
 	batch.Add(model.KindBackfill.Stream(s.state.Realm, backfill.ID), api.StreamExists, model.TypeBackfillAdvanced, progress)
 	return nil

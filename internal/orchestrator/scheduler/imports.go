@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -20,22 +21,30 @@ func (s *Scheduler) planImports() (changesJobs bool) {
 		return true
 	}
 	s.attemptStep(relayedKey, s.declareMirrors)
+	outgoingTaints := s.groupOutgoingTaints()
+	s.auditedCount, s.sharedOrigins = 0, nil
 	for _, origin := range s.topology.Mirrored {
 		if s.countOpen(model.KindTaint) >= model.MaxOpenTaints/2 {
-			break // A taint must not fail, and the open ones end without any import.
+			break // An imported taint cannot be refused, so imports wait until open taints have been applied.
 		}
 		if slices.Contains(s.topology.Unindexed, origin) {
 			continue // A later poll imports it. Waiting would delay leases and local wants.
 		}
 		key := model.Key{Kind: model.KindOutbox, Name: origin}
 		decisionCount, _ := s.attemptStep(key, func() error {
+			if hasEnded, err := s.auditHistory(key, origin); !hasEnded || err != nil {
+				return err
+			}
 			importsJobs, err := s.importOrigin(key, origin)
 			changesJobs = changesJobs || importsJobs
-			return err
+			return cmp.Or(err, s.recordAppliedTaints(key, origin, outgoingTaints[origin]), s.failUndeliverableWants(key, origin))
 		})
 		if decisionCount > 0 {
 			s.nextPoll = 0
 		}
+	}
+	if s.auditedCount > 0 {
+		s.nextPoll, s.hasBacklog = 0, true
 	}
 	return changesJobs
 }
@@ -43,10 +52,17 @@ func (s *Scheduler) planImports() (changesJobs bool) {
 func (s *Scheduler) importOrigin(key model.Key, origin string) (importsJobs bool, err error) {
 	// The outbox is read first, so a want never overtakes a job or an invalidation that origin appended before it.
 	messages, err := s.readUnimported(model.KindOutbox.Stream(origin, s.state.Realm))
+	var refusals map[api.Version]string
+	if err == nil {
+		messages.Events, refusals, err = s.selectExportedMessages(origin, messages.Events)
+	}
 	if err != nil {
 		return false, err
 	}
-	if importsJobs, err = s.importJobs(key, origin); importsJobs || err != nil {
+	importsJobs, err = s.importJobs(key, origin)
+	if model.IsNotExported(err) {
+		messages.Events = nil // Messages are delayed until the job is exported, but invalidations are imported.
+	} else if importsJobs || err != nil {
 		return importsJobs, err
 	}
 	invalidations, err := s.readUnimported(model.InvalidationStream(origin))
@@ -57,7 +73,10 @@ func (s *Scheduler) importOrigin(key model.Key, origin string) (importsJobs bool
 		// A want that follows a taint in origin must not be satisfied by what was built from the tainted instance.
 		messages.Events = slices.DeleteFunc(messages.Events, func(event api.Event) bool { return event.Position > invalidations.Events[0].Position })
 	}
-	return false, errors.Join(s.importEvents(key, messages, s.importMessage), s.importEvents(key, invalidations, s.importInvalidation))
+	importMessage := func(batch *model.Batch, event api.Event) error {
+		return s.importMessage(batch, event, refusals[event.Version])
+	}
+	return false, errors.Join(s.importEvents(key, messages, importMessage), s.importEvents(key, invalidations, s.importInvalidation))
 }
 
 // readUnimported returns the next events of another realm's stream.
@@ -70,32 +89,32 @@ func (s *Scheduler) readUnimported(stream string) (api.StreamPage, error) {
 		}
 		// Imports are idempotent, so another history is read from its start.
 		if !isOtherHistory(*current, imported) {
-			request.From, request.Generation = new(imported.Version+1), &current.Generation
+			request.From, request.History = new(imported.Version+1), current.History
 		}
 	}
 	return s.environment.Reader.ReadPage(request)
 }
 
 // readImportCursor returns the last event of stream with at most the given version, and its cursor, or else nil.
-func (s *Scheduler) readImportCursor(stream string, version api.Version) (api.Event, *model.StreamImported, error) {
+func (s *Scheduler) readImportCursor(stream string, version api.Version) (api.Event, *model.ImportCursor, error) {
 	page, err := s.environment.Reader.ReadPage(api.ReadStreamRequest{Stream: stream, From: new(version), Backward: true, Limit: 1})
 	if len(page.Events) == 0 {
 		return api.Event{}, nil, err
 	}
-	return page.Events[0], new(newImportCursor(page.Events[0], page.Generation)), nil
+	return page.Events[0], new(newImportCursor(page.Events[0], page.History)), nil
 }
 
 // isOtherHistory reports whether current, whose version is at most that of imported, shows that the
-// origin has lost the imported event. Times are compared too, because a restore of this realm resets generations.
-func isOtherHistory(current, imported model.StreamImported) bool {
+// origin has lost the imported event. Times are compared too, because a cursor of format version 1 has no history.
+func isOtherHistory(current, imported model.ImportCursor) bool {
 	if current.Version == imported.Version {
-		return !current.Time.Equal(imported.Time)
+		return !current.Time.Equal(imported.Time) || imported.EventID != "" && current.EventID != imported.EventID
 	}
-	return current.Generation != imported.Generation || current.Time.After(imported.Time)
+	return imported.History != 0 && current.History != imported.History || current.Time.After(imported.Time)
 }
 
-func newImportCursor(event api.Event, generation api.Generation) model.StreamImported {
-	return model.StreamImported{Stream: event.Stream, Version: event.Version, Time: event.Time, Generation: generation}
+func newImportCursor(event api.Event, history api.HistoryID) model.ImportCursor {
+	return model.ImportCursor{Stream: event.Stream, Version: event.Version, Time: event.Time, EventID: event.ID, History: history}
 }
 
 // importEvents records the effects of events and the cursor in one append.
@@ -105,18 +124,45 @@ func (s *Scheduler) importEvents(key model.Key, page api.StreamPage, importEvent
 		return nil
 	}
 	batch := s.addDecision(key)
-	var cursor model.StreamImported
+	var cursor model.ImportCursor
 	for ; len(events) > 0 && !batch.IsFull(); events = events[1:] {
 		if err := importEvent(batch, events[0]); err != nil {
 			return err
 		}
-		cursor = newImportCursor(events[0], page.Generation)
+		cursor = newImportCursor(events[0], page.History)
 	}
-	batch.Add(model.InboxStream(s.state.Realm), api.AnyVersion, model.TypeStreamImported, cursor)
+	batch.RecordImport(cursor)
 	return nil
 }
 
-// importInvalidation creates a local taint if anything here has read one of the tainted instances.
+// isSharedOrigin reports whether another mirrored realm may mirror origin, and so may have consumers of its instances.
+func (s *Scheduler) isSharedOrigin(origin string) bool {
+	if s.sharedOrigins != nil {
+		return s.sharedOrigins[origin]
+	}
+	shared := make(map[string]bool)
+	for _, realm := range s.topology.Mirrored {
+		if slices.Contains(s.topology.Unindexed, realm) {
+			continue
+		}
+		declared, _, err := model.ReadLatest[model.MirrorsDeclared](s.environment.Reader, model.RelayedStream(realm), model.TypeMirrorsDeclared)
+		if s.topology.Statuses[realm].Filtered || err != nil {
+			// Its declaration is redacted or unreadable.
+			declared.Realms = s.topology.Mirrored
+		}
+		for _, mirrored := range declared.Realms {
+			shared[mirrored] = shared[mirrored] || mirrored != realm
+		}
+		if err != nil {
+			break // Each further read could take its whole timeout.
+		}
+	}
+	s.sharedOrigins = shared
+	return shared[origin]
+}
+
+// importInvalidation creates a local taint if this realm, or one that it mirrors, may have read one of the tainted
+// instances. For the latter, the taint only starts the model.LineageCheck that keeps their consumers out of use.
 func (s *Scheduler) importInvalidation(batch *model.Batch, event api.Event) error {
 	announced, err := model.Decode[model.TaintCreated](event)
 	if err != nil {
@@ -138,14 +184,18 @@ func (s *Scheduler) importInvalidation(batch *model.Batch, event api.Event) erro
 		}); err != nil {
 			return err
 		}
-		if isUsed && model.RunRealm(instance.RunID) == origin {
+		if model.RunRealm(instance.RunID) == origin && (isUsed || instance.Partition != "" && s.isSharedOrigin(origin)) {
 			taint.Instances = append(taint.Instances, instance)
 		}
 	}
 	if len(taint.Instances) > 0 {
-		batch.CreateTaint(model.GeneratedIDPrefix+"cascade:"+origin+":"+s.generateID(), taint)
+		batch.CreateTaint(s.generateCascadeID(origin), taint)
 	}
 	return nil
+}
+
+func (s *Scheduler) generateCascadeID(origin string) string {
+	return model.GeneratedIDPrefix + "cascade:" + origin + ":" + s.generateID()
 }
 
 // readPastInvalidations is a model.Reader that never shows an instance as built

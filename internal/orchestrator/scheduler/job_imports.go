@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -18,7 +20,8 @@ func (s *Scheduler) deleteUntrustedJobs() (found bool) {
 		if s.isTrusted(s.state.Jobs[key].Info.Realm) {
 			continue
 		}
-		if found = true; !s.isDelayed(trustKey) {
+		found = true
+		if !s.isDelayed(trustKey) {
 			s.addDecision(trustKey).Add(model.KindJob.Stream(s.state.Realm, key), api.AnyVersion, model.TypeJobDeleted, model.Empty{})
 		}
 	}
@@ -51,8 +54,18 @@ func (s *Scheduler) importJobs(key model.Key, origin string) (changesJobs bool, 
 	for _, jobKey := range slices.Sorted(maps.Keys(changes)) {
 		batch.AddEvent(model.KindJob.Stream(s.state.Realm, jobKey), api.AnyVersion, changes[jobKey])
 	}
-	batch.Add(model.InboxStream(s.state.Realm), api.AnyVersion, model.TypeStreamImported, cursor)
+	batch.RecordImport(cursor)
 	return true, nil
+}
+
+// readExactVersion is a model.Reader for the versions that a catalog lists. A job that has
+// become exported can arrive after the catalog, and a backward read would then return an earlier version.
+func (s *Scheduler) readExactVersion(request api.ReadStreamRequest) (api.StreamPage, error) {
+	page, err := s.environment.Reader(request)
+	if err == nil && page.LastVersion < request.ResolveFrom() {
+		err = api.Errorf(api.CodePermissionDenied, "version %d of stream %q has not been exported yet", request.ResolveFrom(), request.Stream)
+	}
+	return page, err
 }
 
 // listJobChanges returns the event to append to each local job stream, by its NAME.
@@ -61,7 +74,7 @@ func (s *Scheduler) listJobChanges(origin string, catalogEvent api.Event) (map[s
 	if err != nil {
 		return nil, model.SkipMalformed(catalogEvent, err)
 	}
-	published, err := s.environment.Reader.ReadJobs(origin, catalog)
+	published, err := model.Reader(s.readExactVersion).ReadJobs(origin, catalog)
 	changes := make(map[string]api.NewEvent)
 	for jobKey, job := range s.state.Jobs {
 		if job.Info.Realm == origin {
@@ -72,11 +85,38 @@ func (s *Scheduler) listJobChanges(origin string, catalogEvent api.Event) (map[s
 		if !job.Spec.AppliesTo(origin, s.state.Realm) {
 			continue
 		}
+		if job.Spec.NeedsFormatV2() && s.topology.FormatVersion < format.V2 {
+			slog.Warn("skipped a job that needs format version 2; upgrade every node of this realm", "job", job.Info.Name, "publisher", origin)
+			continue
+		}
 		jobKey := model.ImportedID(origin, job.Info.Name)
 		changes[jobKey] = api.NewEvent{Type: model.TypeJobImported, Data: model.Encode(job.Info)}
 		if current := s.state.Jobs[jobKey]; current != nil && current.Info.Version == job.Info.Version && current.Info.UpdatedAt.Equal(job.Info.UpdatedAt) {
 			delete(changes, jobKey)
+		} else if err == nil {
+			err = s.checkCodeArrival(&job.Info)
 		}
 	}
 	return changes, err
+}
+
+// checkCodeArrival delays the import of job until its code is in the mirror. If the link fails meanwhile, the previous definition stays in use.
+func (s *Scheduler) checkCodeArrival(job *api.JobInfo) error {
+	if job.CodeHash == "" {
+		return nil
+	}
+	stream := model.KindCode.Stream(job.Realm, job.CodeHash)
+	hasArrived, err := s.environment.Reader.IsSealed(stream)
+	if err == nil && !hasArrived {
+		err = api.Errorf(api.CodePermissionDenied, "stream %q has not been exported yet", stream)
+	}
+	return err
+}
+
+// setTopology clears comparedCatalogs when the format version changes, so that jobs that needed the new version are imported.
+func (s *Scheduler) setTopology(topology model.Topology) {
+	if topology.FormatVersion != s.topology.FormatVersion {
+		clear(s.comparedCatalogs)
+	}
+	s.topology = topology
 }

@@ -26,8 +26,10 @@ type leaseTracker struct {
 	clockDelay time.Duration
 	needsScan  bool
 	// overdue has the runs for which isOverdue held at the last scan, oldest first.
-	overdue       []*model.Run
-	silentWorkers map[string]bool
+	overdue             []*model.Run
+	unresponsiveWorkers map[string]bool
+	// probeTimes has the monotonic time of each quarantined worker's next probe.
+	probeTimes map[string]time.Duration
 }
 
 func (s *Scheduler) computeClockInterval() time.Duration {
@@ -37,28 +39,37 @@ func (s *Scheduler) computeClockInterval() time.Duration {
 func (s *Scheduler) planLeases() {
 	s.advanceLeaseClock()
 	s.updateOverdueRuns()
-	s.leases.silentWorkers = make(map[string]bool)
+	s.leases.unresponsiveWorkers = make(map[string]bool)
 	lostWorkers := make(map[string]bool)
 	for _, run := range s.leases.overdue {
 		isOrphaned := s.isOrphaned(run)
 		if !isOrphaned {
-			s.leases.silentWorkers[run.Worker] = true
+			s.leases.unresponsiveWorkers[run.Worker] = true
 		}
 		key := model.Key{Kind: model.KindRun, Name: run.ID}
-		if run.Silence < s.computeSilenceLimit(run) || s.isDelayed(key) || len(s.decisions) >= maxRoundDecisions {
+		if run.HeartbeatAge < s.computeHeartbeatTimeout(run) || len(s.decisions) >= maxRoundDecisions {
 			continue
 		}
-		batch := s.addDecision(key)
-		batch.RevokeRun(run.ID, &run.RunScheduled, run.Version, describeExpiry(run))
-		if !isOrphaned && !lostWorkers[run.Worker] {
-			lostWorkers[run.Worker] = true
-			batch.AddWorkerEvent(run.Worker, model.TypeWorkerLost, model.WorkerProcess{Nonce: run.WorkerNonce})
-		}
+		s.attemptStep(key, func() error {
+			batch, err := s.revokeRun(key, run, run.Version, describeExpiry(run))
+			if !isOrphaned && !lostWorkers[run.Worker] {
+				lostWorkers[run.Worker] = true
+				batch.AddWorkerEvent(run.Worker, model.TypeWorkerLost, model.WorkerProcess{Nonce: run.WorkerNonce})
+			}
+			return err
+		})
 	}
 }
 
+// revokeRun adds the decision that ends run, if its stream has the expected version.
+func (s *Scheduler) revokeRun(key model.Key, run *model.Run, expected api.Version, outcome model.RunOutcome) (*model.Batch, error) {
+	batch := s.addDecision(key)
+	batch.RevokeRun(run.ID, &run.RunScheduled, expected, outcome)
+	return batch, batch.OmitSealedStreams(s.environment.Reader, &run.RunScheduled)
+}
+
 func (s *Scheduler) advanceLeaseClock() {
-	if len(s.state.Runs) == 0 {
+	if len(s.state.Runs)+len(s.state.RevokedRuns) == 0 {
 		s.leases.clockStart = s.environment.Monotonic
 		return
 	}
@@ -89,7 +100,7 @@ func (s *Scheduler) updateOverdueRuns() {
 
 // isOverdue reports whether run is live and halfway to its expiry.
 func (s *Scheduler) isOverdue(run *model.Run) bool {
-	return s.state.Runs[run.ID] == run && run.Silence >= s.computeSilenceLimit(run)/2
+	return s.state.Runs[run.ID] == run && run.HeartbeatAge >= s.computeHeartbeatTimeout(run)/2
 }
 
 // isOrphaned reports whether the worker process that run was given to has stopped, been lost or been replaced.
@@ -98,7 +109,7 @@ func (s *Scheduler) isOrphaned(run *model.Run) bool {
 	return worker.Nonce != run.WorkerNonce || worker.State != api.WorkerReady
 }
 
-func (s *Scheduler) computeSilenceLimit(run *model.Run) time.Duration {
+func (s *Scheduler) computeHeartbeatTimeout(run *model.Run) time.Duration {
 	switch {
 	case run.Version > 0:
 		return time.Duration(run.LeaseTimeout)

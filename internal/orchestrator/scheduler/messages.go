@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -11,33 +12,35 @@ import (
 )
 
 // importMessage adds the effect of one event of another realm's outbox. Doing so twice has no further effect.
-func (s *Scheduler) importMessage(batch *model.Batch, event api.Event) error {
+// A want or taint fails with the message refusal, unless that is empty.
+func (s *Scheduler) importMessage(batch *model.Batch, event api.Event, refusal string) error {
 	origin, _ := api.SplitStream(event.Stream)
 	message, err := model.Decode[model.Message](event)
-	localID := model.ImportedID(origin, message.ID)
 	if err == nil {
 		err = s.validateMessage(message)
+	}
+	newRequest := func(kind model.Kind, partitions string) model.Request {
+		return model.Request{Kind: kind, Origin: origin, ID: message.ID, Partitions: partitions, Time: event.Time}
 	}
 	switch {
 	case err != nil:
 		return model.SkipMalformed(event, err)
 	case message.Want != nil:
-		return s.importWant(batch, origin, message.ID, convertRemoteWant(*message.Want, event.Time))
+		return s.importWant(batch, newRequest(model.KindWant, message.Want.Partition), convertRemoteWant(*message.Want, event.Time, s.environment.RealmTime), refusal)
 	case message.Taint != nil:
-		message.Taint.Instances = nil
-		return s.createOnce(batch, model.KindTaint, localID, func() { batch.CreateTaint(localID, *message.Taint) })
+		message.Taint.Instances, message.Taint.RequestedAt = nil, event.Time
+		_, err = s.createOnce(batch, newRequest(model.KindTaint, message.Taint.Partition), func(id string) { s.admitTaint(batch, id, *message.Taint, refusal) })
 	case message.Backfill != nil:
-		return s.createOnce(batch, model.KindBackfill, localID, func() { s.admitBackfill(batch, localID, *message.Backfill) })
+		message.Backfill.RequestedAt = event.Time
+		_, err = s.createOnce(batch, newRequest(model.KindBackfill, message.Backfill.Partition), func(id string) { s.admitBackfill(batch, id, *message.Backfill) })
 	case message.CancelWant != nil:
-		if s.isOpen(batch, model.KindWant, localID, s.state.Wants[localID] != nil) {
-			batch.EndWant(localID, model.WantOutcome{State: api.WantCanceled, Message: message.CancelWant.Message, Superseded: message.CancelWant.Superseded})
-		}
+		err = s.importWantCancel(batch, origin, message)
 	case message.CancelBackfill:
-		s.importBackfillCancel(batch, localID)
+		err = s.importBackfillCancel(batch, origin, message.ID)
 	case message.WantOutcome != nil:
-		return s.importWantOutcome(batch, origin, message.ID, *message.WantOutcome)
+		err = s.importWantOutcome(batch, origin, model.TrimReusePrefix(message.ID), *message.WantOutcome)
 	}
-	return nil
+	return err
 }
 
 func (s *Scheduler) validateMessage(message model.Message) (err error) {
@@ -49,6 +52,9 @@ func (s *Scheduler) validateMessage(message model.Message) (err error) {
 		partitions = message.Taint.Partition
 		_, err = message.Taint.ParseRoots()
 		err = errors.Join(err, model.ValidateReason(message.Taint.Reason))
+		if message.Taint.EarlyWant != nil {
+			err = errors.Join(err, partition.Validate(partitions), api.ValidateText("early_want.id", message.Taint.EarlyWant.ID, api.MaxBuildIDBytes))
+		}
 	case message.Backfill != nil:
 		partitions = message.Backfill.Partition
 		_, err = message.Backfill.ParsePartitions()
@@ -62,23 +68,30 @@ func (s *Scheduler) validateMessage(message model.Message) (err error) {
 	return errors.Join(err, api.ValidateText("id", message.ID, api.MaxBuildIDBytes))
 }
 
-// importWant creates the want that has id in origin. If it has ended here already, it is answered
-// again, because origin may have lost the first answer in a restore and then repeated the request.
-func (s *Scheduler) importWant(batch *model.Batch, origin, id string, created model.WantCreated) error {
-	localID := model.ImportedID(origin, id)
-	existing, err := s.environment.Reader.ReadWant(s.state.Realm, localID)
-	switch {
-	case err != nil:
+// importWant creates the want of request. If it has ended here already, it is answered
+// again, because its origin may have lost the first answer in a restore.
+func (s *Scheduler) importWant(batch *model.Batch, request model.Request, created model.WantCreated, refusal string) error {
+	location, err := s.createOnce(batch, request, func(id string) { s.admitWant(batch, id, created, refusal) })
+	if err != nil || !location.IsDelivered {
 		return err
-	case existing == nil:
-		return s.createOnce(batch, model.KindWant, localID, func() { s.admitWant(batch, localID, created) })
-	case existing.Partition != created.Partition:
-		message := model.DescribeIDConflict(model.KindWant, id, existing.Partition)
-		batch.SendMessage(origin, model.Message{ID: id, WantOutcome: &model.WantOutcome{State: api.WantFailed, Message: message}})
-	case existing.Outcome != nil:
-		batch.SendMessage(origin, model.Message{ID: id, WantOutcome: existing.Outcome})
 	}
-	return nil
+	outcome := &model.WantOutcome{State: api.WantFailed, Message: location.Conflict}
+	if location.Conflict == "" {
+		outcome, err = s.readWantOutcome(s.state.Realm, location.ID)
+	}
+	if outcome != nil {
+		batch.SendMessage(request.Origin, model.Message{ID: request.ID, WantOutcome: outcome})
+	}
+	return err
+}
+
+// readWantOutcome returns nil unless the want has ended.
+func (s *Scheduler) readWantOutcome(realm, id string) (*model.WantOutcome, error) {
+	want, err := s.environment.Reader.ReadWant(realm, id)
+	if want == nil {
+		return nil, err
+	}
+	return want.Outcome, nil
 }
 
 // importWantOutcome reads the want from the store, because it can have been created and answered since the State was folded.
@@ -87,27 +100,47 @@ func (s *Scheduler) importWantOutcome(batch *model.Batch, origin, id string, out
 	if want == nil || want.Outcome != nil || partition.Realm(want.Partition) != origin || batch.Seals(model.KindWant.Stream(s.state.Realm, id)) {
 		return err
 	}
-	conflict, err := s.environment.Reader.FindIDConflict(model.KindWant, s.state.Realm, id, want.Partition)
-	if conflict != "" {
-		outcome = model.WantOutcome{State: api.WantFailed, Message: conflict}
+	location, err := s.environment.Reader.LocateRequest(model.Request{Kind: model.KindWant, Origin: s.state.Realm, ID: id, Partitions: want.Partition, Time: want.CreatedAt})
+	answer := &outcome
+	switch {
+	case err != nil && !model.IsUnreadable(err):
+		return err
+	case location.Conflict != "":
+		answer = &model.WantOutcome{State: api.WantFailed, Message: location.Conflict}
+	case location.ID != model.ImportedID(s.state.Realm, id):
+		// The message may answer a lost want with the same ID.
+		answer, err = s.readWantOutcome(origin, location.ID)
+		if answer == nil {
+			return err
+		}
 	}
-	batch.EndWant(id, outcome)
-	return err
+	batch.EndWant(id, *answer)
+	return nil
 }
 
-// admitWant fails the want at the limit of open wants. Leaving it in the outbox would
-// also hold back the later cancels and outcomes, which are what ends open wants.
-func (s *Scheduler) admitWant(batch *model.Batch, id string, created model.WantCreated) {
-	refusal := s.describeOverload(model.KindWant)
-	if batch.CreateWant(id, created); refusal != "" {
+// admitWant fails the want with refusal, or at the limit of open wants. Leaving it in the outbox would
+// also block the later cancels and outcomes, without which the count of open wants cannot fall.
+func (s *Scheduler) admitWant(batch *model.Batch, id string, created model.WantCreated, refusal string) {
+	refusal = cmp.Or(refusal, s.describeOverload(model.KindWant))
+	batch.CreateWant(id, created)
+	if refusal != "" {
 		batch.EndWant(id, model.WantOutcome{State: api.WantFailed, Message: refusal})
 	}
 }
 
-// admitBackfill is admitWant for a backfill.
+// admitTaint fails the taint with refusal, unless that is empty.
+func (s *Scheduler) admitTaint(batch *model.Batch, id string, created model.TaintCreated, refusal string) {
+	batch.CreateTaint(id, created)
+	if refusal != "" {
+		batch.AddFinal(model.KindTaint.Stream(s.state.Realm, id), api.StreamExists, model.TypeTaintRefused, model.TaintRefused{Message: refusal})
+	}
+}
+
+// admitBackfill fails the backfill at the limit of open backfills.
 func (s *Scheduler) admitBackfill(batch *model.Batch, id string, created model.BackfillCreated) {
 	refusal := s.describeOverload(model.KindBackfill)
-	if batch.CreateBackfill(id, created); refusal != "" {
+	batch.CreateBackfill(id, created)
+	if refusal != "" {
 		batch.EndBackfill(id, api.BackfillFailed, model.BackfillProgress{Message: refusal})
 	}
 }
@@ -120,22 +153,33 @@ func (s *Scheduler) describeOverload(kind model.Kind) string {
 	return ""
 }
 
-func convertRemoteWant(requested model.WantCreated, requestedAt time.Time) model.WantCreated {
+func convertRemoteWant(requested model.WantCreated, requestedAt, now time.Time) model.WantCreated {
 	created := model.WantCreated{Partition: requested.Partition, Source: model.SourceRemote, Priority: requested.Priority, InheritedRank: requested.InheritedRank}
+	created.RequestedAt = requestedAt
 	if requested.TTL > 0 {
-		created.ExpiresAt = requestedAt.Add(time.Duration(requested.TTL))
+		// The commit times of the requester may be ahead.
+		created.ExpiresAt = now.Add(time.Duration(requested.TTL) - max(0, now.Sub(requestedAt)))
 	}
 	return created
 }
 
-// createOnce calls create unless the stream for id exists, in the store or in batch.
-func (s *Scheduler) createOnce(batch *model.Batch, kind model.Kind, id string, create func()) error {
-	stream := kind.Stream(s.state.Realm, id)
-	exists, err := s.environment.Reader.Exists(stream)
-	if err == nil && !exists && !batch.Contains(stream) {
-		create()
+// createOnce calls create with the local ID of request, unless its stream exists in the store or in batch.
+func (s *Scheduler) createOnce(batch *model.Batch, request model.Request, create func(id string)) (model.Location, error) {
+	location, err := s.environment.Reader.LocateRequest(request)
+	if err == nil && !location.IsDelivered && !batch.Contains(location.Stream) {
+		create(location.ID)
 	}
-	return err
+	return location, err
+}
+
+// findLastImportedID returns the local ID of the last request that has originID in origin.
+func (s *Scheduler) findLastImportedID(batch *model.Batch, kind model.Kind, origin, originID string) (string, error) {
+	for earlierCount := 0; ; earlierCount++ {
+		next := kind.Stream(s.state.Realm, model.FormatReusedID(origin, originID, earlierCount+1))
+		if exists, err := s.environment.Reader.Exists(next); !exists && !batch.Contains(next) {
+			return model.FormatReusedID(origin, originID, earlierCount), err
+		}
+	}
 }
 
 // isOpen reports whether the stream for id exists and is not sealed once batch is applied.
@@ -144,13 +188,23 @@ func (s *Scheduler) isOpen(batch *model.Batch, kind model.Kind, id string, isInS
 	return (isInState || batch.Contains(stream)) && !batch.Seals(stream)
 }
 
-func (s *Scheduler) importBackfillCancel(batch *model.Batch, id string) {
+func (s *Scheduler) importWantCancel(batch *model.Batch, origin string, message model.Message) error {
+	id, err := s.findLastImportedID(batch, model.KindWant, origin, message.ID)
+	if err == nil && s.isOpen(batch, model.KindWant, id, s.state.Wants[id] != nil) {
+		batch.EndWant(id, model.WantOutcome{State: api.WantCanceled, Message: message.CancelWant.Message, Superseded: message.CancelWant.Superseded})
+	}
+	return err
+}
+
+func (s *Scheduler) importBackfillCancel(batch *model.Batch, origin, originID string) error {
+	id, err := s.findLastImportedID(batch, model.KindBackfill, origin, originID)
 	var progress model.BackfillProgress
 	backfill := s.state.Backfills[id]
 	if backfill != nil {
 		progress = backfill.Progress
 	}
-	if s.isOpen(batch, model.KindBackfill, id, backfill != nil) {
+	if err == nil && s.isOpen(batch, model.KindBackfill, id, backfill != nil) {
 		batch.EndBackfill(id, api.BackfillCanceled, progress)
 	}
+	return err
 }

@@ -77,18 +77,20 @@ func TestWantThatIsCreatedAndAnsweredDuringOneRoundEnds(t *testing.T) {
 	require.Empty(t, s.leader.state.Wants)
 }
 
-func TestWantThatARestoredRealmRepeatsIsAnsweredAgain(t *testing.T) {
+func TestWantThatIsImportedAgainIsAnsweredAgain(t *testing.T) {
 	s := newMirrorScript(t)
 	request := model.Message{ID: "x", Want: &model.WantCreated{Partition: realm + "/a/1"}}
 	s.deliverMessages(request, model.Message{ID: "x", CancelWant: &model.WantOutcome{}})
 	s.runUntilIdle(func() {})
-	s.deliverMessages(request, model.Message{ID: "x", Want: &model.WantCreated{Partition: realm + "/a/2"}})
+	lostCursor := s.newBatch()
+	lostCursor.RecordImport(model.ImportCursor{Stream: model.KindOutbox.Stream("hq", realm), Version: 1})
+	require.Empty(t, s.commit(lostCursor.Appends()))
+	s.runUntilIdle(func() { require.Empty(t, s.leader.state.Wants) })
+	require.Equal(t, []model.WantOutcome{{State: api.WantCanceled}, {State: api.WantCanceled}}, s.readAnswers())
+
+	s.deliverMessages(request)
 	s.runUntilIdle(func() {})
-	require.Equal(t, []model.WantOutcome{
-		{State: api.WantCanceled},
-		{State: api.WantCanceled},
-		{State: api.WantFailed, Message: `realm "site" has an earlier want "x" for site/a/1; use another id`},
-	}, s.readAnswers())
+	require.Len(t, s.leader.state.Wants, 1, "a later request with the same ID is another want")
 }
 
 func TestBacklogOfTaintsIsAppliedWithinTheOpenTaintLimit(t *testing.T) {

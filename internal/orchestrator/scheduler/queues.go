@@ -32,7 +32,7 @@ func (q *keyQueue) pop() model.Key {
 	return key
 }
 
-// keyedHeap is a min-heap with at most one priority per partition.
+// keyedHeap is a min-heap with at most one priority per partition or want ID.
 type keyedHeap[Priority any] struct {
 	compare func(Priority, Priority) int
 	entries []heapEntry[Priority]
@@ -49,11 +49,26 @@ func (h *keyedHeap[Priority]) put(partition string, priority Priority) {
 	heap.Push(h, heapEntry[Priority]{partition, priority})
 }
 
+// putUnlessLater is put, unless partition has a lower priority already.
+func (h *keyedHeap[Priority]) putUnlessLater(partition string, priority Priority) {
+	if index, found := h.indexes[partition]; !found || h.compare(priority, h.entries[index].priority) < 0 {
+		h.put(partition, priority)
+	}
+}
+
 func (h *keyedHeap[Priority]) remove(partition string) {
 	if index, found := h.indexes[partition]; found {
 		heap.Remove(h, index)
 	}
 }
+
+func (h *keyedHeap[Priority]) contains(partition string) bool {
+	_, found := h.indexes[partition]
+	return found
+}
+
+// popName removes the minimum.
+func (h *keyedHeap[Priority]) popName() string { return heap.Pop(h).(heapEntry[Priority]).partition }
 
 func (h *keyedHeap[Priority]) compareEntries(first, second heapEntry[Priority]) int {
 	return cmp.Or(h.compare(first.priority, second.priority), cmp.Compare(first.partition, second.partition))
@@ -91,22 +106,24 @@ func (h *keyedHeap[Priority]) Pop() any {
 type runClass struct {
 	job        *model.Job
 	background bool
+	// failures is the key of a model.FailureHistory.
+	failures string
 }
 
 // readyQueues holds the partitions that need only a slot. No heap is empty.
 type readyQueues struct {
-	heaps   map[runClass]*keyedHeap[model.Rank]
+	heaps   map[runClass]*keyedHeap[*model.Rank]
 	classes map[string]runClass
 }
 
 // add inserts a partition that is not in the queues.
-func (q *readyQueues) add(partition string, job *model.Job, rank model.Rank) {
+func (q *readyQueues) add(partition string, job *model.Job, rank *model.Rank, failures model.FailureHistory) {
 	if q.heaps == nil {
-		q.heaps, q.classes = make(map[runClass]*keyedHeap[model.Rank]), make(map[string]runClass)
+		q.heaps, q.classes = make(map[runClass]*keyedHeap[*model.Rank]), make(map[string]runClass)
 	}
-	class := runClass{job, rank.Background}
+	class := runClass{job, rank.Background, failures.FormatKey()}
 	if q.heaps[class] == nil {
-		q.heaps[class] = &keyedHeap[model.Rank]{compare: model.Rank.CompareRoots}
+		q.heaps[class] = &keyedHeap[*model.Rank]{compare: (*model.Rank).CompareRoots}
 	}
 	q.heaps[class].put(partition, rank)
 	q.classes[partition] = class
@@ -118,14 +135,24 @@ func (q *readyQueues) remove(partition string) {
 		return
 	}
 	delete(q.classes, partition)
-	if q.heaps[class].remove(partition); q.heaps[class].Len() == 0 {
+	q.heaps[class].remove(partition)
+	if q.heaps[class].Len() == 0 {
 		delete(q.heaps, class)
 	}
 }
 
+func (q *readyQueues) containsJob(name string) bool {
+	for class := range q.heaps {
+		if class.job.Info.Name == name {
+			return true
+		}
+	}
+	return false
+}
+
 // findBest returns the partition with the best rank outside the excluded classes.
 func (q *readyQueues) findBest(excluded map[runClass]bool) (partition string, class runClass, found bool) {
-	var best heapEntry[model.Rank]
+	var best heapEntry[*model.Rank]
 	for candidate, queue := range q.heaps {
 		if !excluded[candidate] && (!found || queue.compareEntries(queue.entries[0], best) < 0) {
 			best, class, found = queue.entries[0], candidate, true

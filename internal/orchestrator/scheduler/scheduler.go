@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
@@ -25,9 +27,8 @@ const (
 	// pollToleranceDivisor makes a poll due that fraction of the interval early. The driver's ticks
 	// have fixed times, so after one that was handled late the next is less than an interval away.
 	pollToleranceDivisor = 8
-	// maxRoundDecisions and maxRoundEvaluations bound the duration of a round.
+	// maxRoundDecisions bounds the decisions of one kind in a round.
 	maxRoundDecisions   = 512
-	maxRoundEvaluations = 1024
 	maxImmediateRetries = 8
 	transientRetryDelay = 250 * time.Millisecond
 	permanentRetryDelay = 5 * time.Second
@@ -57,13 +58,20 @@ func (c Config) WithDefaults() Config {
 
 // Environment is what a round may observe besides the State.
 type Environment struct {
-	// RealmTime is the median of the nodes' clocks. It drives schedules, retry delays and want expiry.
+	// RealmTime is the realm clock. It drives schedules, retry delays and want expiry, as described at model.Timeline.
 	RealmTime time.Time
 	// Monotonic counts from any earlier instant, and drives leases.
 	Monotonic time.Duration
 	// Reader must be at least as current as the State.
 	Reader       model.Reader
+	ListStreams  func(api.ListStreamsRequest) (api.StreamList, error)
 	ReadTopology func() (model.Topology, error)
+	ReadEvents   func(api.ReadEventsRequest) (api.EventPage, error)
+	// CheckSources starts or polls a check that the events of filters, from which a partition is built, are readable. Nil means always.
+	CheckSources func(partition string, filters []api.Filter) (isComplete bool, _ error)
+	// AreExported reports whether another realm has been sent the local partitions. Nil means always.
+	// Its error has api.CodePermissionDenied if that realm may not have one of them.
+	AreExported func(realm string, partitions []string) (bool, error)
 }
 
 // Decision is one atomic append.
@@ -71,6 +79,8 @@ type Decision struct {
 	*model.Batch
 	// key is what to examine again once the outcome is known.
 	key model.Key
+	// onCommit is optional.
+	onCommit func()
 }
 
 // Keys of the decisions that concern no part of the State.
@@ -102,27 +112,67 @@ type Scheduler struct {
 	inFlightCount   int
 	awaitedPosition api.Position
 	retries         map[model.Key]retry
+	clock           clockSample
+	// rebuildTimers is keyed by stale partition, and renewalAges by worker.
+	rebuildTimers    map[string]*rebuildTimer
+	renewalAges      map[string]time.Duration
+	lastRenewalCheck time.Duration
 	plan
 
 	environment Environment
 	decisions   []*Decision
-	hasBacklog  bool
+	// decided has the keys of decisions. None is examined again in this round, because the State does not include them.
+	decided map[model.Key]bool
+	// budget is what remains of roundBudget.
+	budget     int
+	hasBacklog bool
 }
 
 // plan is derived from the State, and is rebuilt in each epoch.
 type plan struct {
-	dirty    keyQueue
+	// dirty keys move to pending or decidedWants at the start of a round.
+	dirty        keyQueue
+	pending      keyedHeap[demand]
+	decidedWants keyedHeap[*model.Rank]
+	vertices     map[string]*vertex
+	// unneeded has inputs that no partition waits for. unresolved has partitions whose missing inputs could not be determined yet.
+	unneeded    keyQueue
+	unresolved  map[string]bool
+	localHeads  *simplelru.LRU[string, model.PartitionHead]
+	remoteHeads map[string]model.PartitionHead
+	// deferredFailures has the partitions whose target has a model.DeferredFailure.
+	deferredFailures map[string]bool
+
 	timers   keyedHeap[time.Time]
 	ready    readyQueues
 	leases   leaseTracker
 	topology model.Topology
 	nextPoll time.Duration
+	// retraction is nil unless ticks have fired early, here or in a realm that has requested inputs.
+	retraction *retraction
 	// hasJobChange is true if every partition must be evaluated again.
 	hasJobChange bool
 	// comparedCatalogs has, by origin, the last catalog event that needed no import.
-	comparedCatalogs map[string]model.StreamImported
+	comparedCatalogs map[string]model.ImportCursor
+	// sharedOrigins caches the results of isSharedOrigin for one poll.
+	sharedOrigins map[string]bool
+	// audits and deliveryTimers are keyed by origin. auditedCount counts the instances that the audits of this round have examined.
+	audits         map[string]*audit
+	auditedCount   int
+	deliveryTimers map[string]deliveryTimer
+	barrier        taintBarrier
 	// loggedTaintConflict is the last repeated conflict of a taint that was logged.
 	loggedTaintConflict string
+
+	search                      staleSearch
+	isSearchDue, hasDueRebuilds bool
+	// searchedPosition is the position up to which every late event has its mark.
+	searchedPosition api.Position
+	// staleWaiters have a want that findCurrentEnd has delayed. They are examined again after each pass of the search and at each poll.
+	staleWaiters keyQueue
+	// jobsWithInvalidTimes have had an event without their time_field logged.
+	jobsWithInvalidTimes map[string]bool
+	uncheckedWatches     []string
 }
 
 // retry counts the consecutive failures of a key until the monotonic time resetAt.
@@ -133,7 +183,8 @@ type retry struct {
 
 // New returns a Scheduler that observes state until Close.
 func New(config Config, state *model.State) *Scheduler {
-	s := &Scheduler{config: config.WithDefaults(), state: state, retries: make(map[model.Key]retry)}
+	s := &Scheduler{config: config.WithDefaults(), state: state, retries: make(map[model.Key]retry), decided: make(map[model.Key]bool)}
+	s.rebuildTimers = make(map[string]*rebuildTimer)
 	s.resetPlan(0)
 	state.SetObserver(s.markDirty)
 	return s
@@ -157,6 +208,7 @@ func (s *Scheduler) Plan(environment Environment) []*Decision {
 		return nil
 	}
 	s.environment, s.decisions = environment, nil
+	clear(s.decided)
 	s.resetRetries()
 	if s.hasEpoch && s.state.Epoch != s.epoch {
 		s.hasEpoch = false
@@ -174,7 +226,7 @@ func (s *Scheduler) Plan(environment Environment) []*Decision {
 
 // planEpoch replaces the round by the start of an epoch. A realm that has no builds appends nothing.
 func (s *Scheduler) planEpoch() {
-	s.needsEpoch = s.needsEpoch || len(s.decisions)+len(s.state.Jobs)+len(s.state.Runs) > 0
+	s.needsEpoch = s.needsEpoch || len(s.decisions)+len(s.state.Jobs)+len(s.state.Runs)+len(s.state.RevokedRuns) > 0
 	s.decisions = nil
 	if s.needsEpoch && !s.isDelayed(epochKey) {
 		s.epoch = s.state.Epoch
@@ -188,19 +240,32 @@ func (s *Scheduler) planRound() {
 	if isPollDue {
 		s.nextPoll = s.environment.Monotonic + s.PollInterval() - s.PollInterval()/pollToleranceDivisor
 		if topology, err := s.environment.ReadTopology(); err == nil {
-			s.topology = topology
+			s.setTopology(topology)
 		}
+	}
+	if s.planClock() {
+		s.nextPoll = 0
+		s.planLeases()
+		return
+	}
+	if isPollDue {
 		changesJobs = s.planImports()
 		s.planSchedules()
+		s.publishQuarantines()
+		s.publishOpenItems()
+		s.expireRegistrations()
 	}
 	s.planLeases()
-	if s.planTaint() || changesJobs {
+	s.planTaint()
+	if changesJobs {
 		return
 	}
 	s.planBackfills(isPollDue)
-	s.evaluateDirty()
-	s.assignRuns()
-	s.hasBacklog = s.dirty.Len() > 0
+	s.resumeLineageChecks()
+	s.planStaleInstances(isPollDue)
+	s.evaluateChanges()
+	s.planRuns()
+	s.hasBacklog = s.hasBacklog || s.hasPendingPartitions() || s.dirty.Len()+s.decidedWants.Len()+s.barrier.unfinished.Len() > 0
 }
 
 // Complete reports the outcome of a decision's append at the monotonic time now.
@@ -210,12 +275,18 @@ func (s *Scheduler) Complete(decision *Decision, results []api.AppendResult, err
 	if err != nil {
 		s.hasEpoch = s.hasEpoch && api.CodeOf(err) != api.CodeOutcomeUnknown
 		s.recordFailure(decision.key, err)
+		if decision.key == retractionKey {
+			s.retraction = nil
+		}
 		return
 	}
 	for _, result := range results {
 		s.awaitedPosition = max(s.awaitedPosition, result.Position)
 	}
 	delete(s.retries, decision.key)
+	if decision.onCommit != nil {
+		decision.onCommit()
+	}
 	switch decision.key {
 	case epochKey:
 		s.epoch, s.hasEpoch = results[0].LastVersion, true
@@ -229,10 +300,22 @@ func (s *Scheduler) Complete(decision *Decision, results []api.AppendResult, err
 }
 
 func (s *Scheduler) resetPlan(now time.Duration) {
+	localHeads, _ := simplelru.NewLRU[string, model.PartitionHead](maxCachedHeads, nil) // Only a size below 1 is an error.
 	s.plan = plan{
+		pending:          keyedHeap[demand]{compare: compareDemands},
+		decidedWants:     keyedHeap[*model.Rank]{compare: (*model.Rank).CompareRoots},
+		vertices:         make(map[string]*vertex),
+		unresolved:       make(map[string]bool),
+		deferredFailures: make(map[string]bool),
+		localHeads:       localHeads,
+		remoteHeads:      make(map[string]model.PartitionHead),
 		timers:           keyedHeap[time.Time]{compare: time.Time.Compare},
 		leases:           leaseTracker{clockStart: now, needsScan: true},
-		comparedCatalogs: make(map[string]model.StreamImported),
+		comparedCatalogs: make(map[string]model.ImportCursor),
+		audits:           make(map[string]*audit),
+		deliveryTimers:   make(map[string]deliveryTimer),
+
+		jobsWithInvalidTimes: make(map[string]bool),
 	}
 	s.markAllDirty()
 }
@@ -243,7 +326,6 @@ func (s *Scheduler) markAllDirty() {
 			s.dirty.push(model.Key{Kind: model.KindWant, Name: want.ID})
 		}
 		s.dirty.push(model.Key{Kind: model.KindPartition, Name: want.Partition})
-		s.dirty.push(model.Key{Kind: model.KindPartition, Name: want.Parent()})
 	}
 	for _, run := range model.SortByCreation(s.state.Runs) {
 		s.dirty.push(model.Key{Kind: model.KindPartition, Name: run.Partition})
@@ -253,10 +335,19 @@ func (s *Scheduler) markAllDirty() {
 // markDirty notes a change. Kinds without a case here are examined in every round or poll.
 func (s *Scheduler) markDirty(key model.Key) {
 	switch key.Kind {
-	case model.KindPartition, model.KindWant:
+	case model.KindPartition:
+		s.localHeads.Remove(key.Name)
 		s.dirty.push(key)
+	case model.KindWant:
+		s.dirty.push(key)
+	case model.KindTaint:
+		if key == model.TaintsKey {
+			s.barrier.check = nil
+		}
 	case model.KindJob:
 		s.hasJobChange = true
+	case model.KindPresence:
+		delete(s.renewalAges, key.Name)
 	case model.KindWorker, model.KindScheduler:
 		s.leases.needsScan = true
 	}
@@ -267,12 +358,28 @@ func (s *Scheduler) generateID() string {
 	return s.config.Nonce + "-" + strconv.Itoa(s.sequence)
 }
 
-// addDecision adds an empty decision to the round. The epoch is the first stream of its append.
-func (s *Scheduler) addDecision(key model.Key) *model.Batch {
+// newDecision returns a decision without events. The epoch is the first stream of its append.
+func (s *Scheduler) newDecision(key model.Key) *Decision {
 	batch := model.NewBatch(s.state.Realm, s.generateID())
 	batch.Require(model.EpochStream(s.state.Realm), s.epoch)
-	s.decisions = append(s.decisions, &Decision{Batch: batch, key: key})
-	return batch
+	return &Decision{Batch: batch, key: key}
+}
+
+// addDecision adds an empty decision to the round.
+func (s *Scheduler) addDecision(key model.Key) *model.Batch {
+	decision := s.newDecision(key)
+	s.decided[key] = true
+	s.decisions = append(s.decisions, decision)
+	return decision.Batch
+}
+
+// addUnlessEmpty adds a result of newDecision to the round, and reports whether it had events.
+func (s *Scheduler) addUnlessEmpty(decision *Decision) (isAdded bool) {
+	if len(decision.Appends()) == 1 {
+		return false
+	}
+	s.decisions = append(s.decisions, decision)
+	return true
 }
 
 // countOpen returns the count of open wants, taints or backfills, including those that this round creates.
@@ -311,7 +418,7 @@ func (s *Scheduler) recordFailure(key model.Key, err error) {
 		s.markDirty(key)
 		if key.Kind == model.KindTaint && next.failureCount == maxImmediateRetries && err.Error() != s.loggedTaintConflict {
 			s.loggedTaintConflict = err.Error()
-			slog.Warn("builds wait for a taint whose step keeps conflicting", "realm", s.state.Realm, "taint", key.Name, "error", err)
+			slog.Warn("the step of a taint keeps conflicting", "realm", s.state.Realm, "taint", key.Name, "error", err)
 		}
 	case !api.IsTransient(err) && api.CodeOf(err) != api.CodeOutcomeUnknown:
 		next.resetAt = s.environment.Monotonic + permanentRetryDelay

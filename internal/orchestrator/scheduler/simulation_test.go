@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/scheduler"
@@ -53,8 +54,9 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 	s.store = buildtest.NewStore(t, realm, func() time.Time { return time.Unix(1_800_000_000, 0).Add(s.now) })
 	batch := s.newBatch()
 	for _, definition := range []api.Job{
-		{Name: "a", Partition: "a/{n}", Command: []string{"true"}, MaxConcurrency: 2},
+		{Name: "a", Partition: "a/{n}", Command: []string{"true"}, MaxConcurrency: 2, Sources: []api.JobSource{{StreamPrefix: "sensor/{n}/"}}, RebuildDelay: api.Duration(time.Second)},
 		{Name: "b", Partition: "b/{n}", Command: []string{"true"}, Inputs: []string{"a/{n}", "a/0"}},
+		{Name: "report", Partition: "c/{n}", Command: []string{"true"}, OptionalInputs: []string{"b/{0..2}"}, OptionalAfter: api.Duration(time.Second), RebuildDelay: api.Duration(time.Second)},
 	} {
 		batch.Add(model.KindJob.Stream(realm, definition.Name), api.NoStream, model.TypeJobDefined, definition)
 	}
@@ -99,7 +101,8 @@ func (s *simulation) sendAppend(appends []api.StreamAppend, done func([]api.Appe
 	}
 	commitTime := s.now
 	if s.injectsFault(15) {
-		if acknowledge(nil, api.Errorf(api.CodeOutcomeUnknown, "injected")); s.injectsFault(4) {
+		acknowledge(nil, api.Errorf(api.CodeOutcomeUnknown, "injected"))
+		if s.injectsFault(4) {
 			return
 		}
 		commitTime += time.Duration(s.random.IntN(500)) * time.Millisecond
@@ -112,7 +115,7 @@ func (s *simulation) sendAppend(appends []api.StreamAppend, done func([]api.Appe
 }
 
 func (s *simulation) foldLog(state *model.State, visit func(api.Event)) {
-	request := api.ReadEventsRequest{Realm: realm, After: max(api.Cursor(state.Position), 1)}
+	request := api.ReadEventsRequest{Realm: realm, After: api.Cursor(state.Position), Filter: api.Filter{StreamPrefix: model.StreamPrefix(realm)}}
 	for event, err := range api.ReplayEvents(s.t.Context(), s.store, request) {
 		require.NoError(s.t, err)
 		require.NoError(s.t, state.Apply(event))
@@ -120,9 +123,38 @@ func (s *simulation) foldLog(state *model.State, visit func(api.Event)) {
 	}
 }
 
+// requireCurrentInstance checks that each run of job a in the lineage of runID follows the readings before wantPosition.
+func (s *simulation) requireCurrentInstance(runID string, wantPosition api.Position) {
+	reader := model.Reader(s.readStream)
+	first, _, err := reader.ReadEvent(model.KindRun.Stream(realm, runID), 0)
+	require.NoError(s.t, err)
+	run, err := model.Decode[model.RunScheduled](first)
+	require.NoError(s.t, err)
+	for _, input := range run.Inputs {
+		s.requireCurrentInstance(input.RunID, wantPosition)
+	}
+	if run.Job.Name == "a" {
+		require.NoError(s.t, reader.VisitEvents(realm+"/sensor/"+run.Parameters["n"]+"/bay", 0, func(reading api.Event) (bool, error) {
+			require.False(s.t, first.Position < reading.Position && reading.Position < wantPosition, "run %s lacks a reading that precedes its want", runID)
+			return true, nil
+		}))
+	}
+}
+
 func (s *simulation) observeEvent(event api.Event) {
+	if _, id := model.SplitStream(event.Stream); event.Type == model.TypeWantSatisfied {
+		want, err := model.Reader(s.readStream).ReadWant(realm, id)
+		require.NoError(s.t, err)
+		if want.Source == model.SourceUser {
+			s.requireCurrentInstance(want.Outcome.RunID, want.Position)
+		}
+	}
 	if _, id := model.SplitStream(event.Stream); event.Type == model.TypeRunScheduled {
 		run := s.observer.Runs[id]
+		for _, other := range s.jobs {
+			isRunning := other.hasProcess && s.now < other.lease.Deadline()
+			require.False(s.t, isRunning && other.run.Partition == run.Partition, "run %s was scheduled while run %s has a process", id, other.run.ID)
+		}
 		s.jobs = append(s.jobs, &job{run: run, lease: worker.NewLease(id, &run.RunScheduled, run.Worker)})
 		require.LessOrEqual(s.t, s.observer.CountLiveRuns(run.Worker), 2, "slots")
 		limited := slices.DeleteFunc(model.SortByCreation(s.observer.Runs), func(live *model.Run) bool { return live.Job.Name != "a" })
@@ -142,6 +174,12 @@ func (s *simulation) planRound(n *node) []*scheduler.Decision {
 func (s *simulation) newEnvironment() scheduler.Environment {
 	return scheduler.Environment{
 		RealmTime: s.store.Now(), Monotonic: s.now, Reader: s.readStream,
+		ReadEvents: func(request api.ReadEventsRequest) (api.EventPage, error) {
+			return s.store.ReadEvents(s.t.Context(), request)
+		},
+		ListStreams: func(request api.ListStreamsRequest) (api.StreamList, error) {
+			return s.store.ListStreams(s.t.Context(), request)
+		},
 		ReadTopology: func() (model.Topology, error) {
 			status, err := s.store.Status(s.t.Context())
 			return model.NewTopology(status), err
@@ -167,7 +205,8 @@ func (s *simulation) stepProcess(j *job) {
 	case !j.hasLaunched && j.lease.MayLaunch(s.now):
 		j.hasLaunched, j.hasProcess = true, true
 	case j.hasProcess && s.now >= j.isolatedUntil && s.random.IntN(20) == 0:
-		if s.finishJob(j, model.RunOutcome{State: api.RunSucceeded}); s.injectsFault(5) {
+		s.finishJob(j, model.RunOutcome{State: api.RunSucceeded})
+		if s.injectsFault(5) {
 			s.finishJob(j, model.NewRunFailure(model.ReasonExitStatus, "exit status 1"))
 		}
 	}
@@ -179,7 +218,8 @@ func (s *simulation) stepProcess(j *job) {
 }
 
 func (s *simulation) stepJob(j *job) {
-	if s.stepProcess(j); s.injectsFault(150) {
+	s.stepProcess(j)
+	if s.injectsFault(150) {
 		j.isolatedUntil = s.now + time.Duration(s.random.IntN(6000))*time.Millisecond
 	}
 	switch {
@@ -202,16 +242,22 @@ func (s *simulation) stepJob(j *job) {
 }
 
 func (s *simulation) stepUsers() {
-	batch, name := s.newBatch(), fmt.Sprintf("%s/%c/%d", realm, 'a'+s.random.IntN(2), s.random.IntN(3))
+	batch, name := s.newBatch(), fmt.Sprintf("%s/%c/%d", realm, 'a'+s.random.IntN(3), s.random.IntN(3))
 	wants, runs := model.SortByCreation(s.observer.Wants), model.SortByCreation(s.observer.Runs)
 	workerName := fmt.Sprint("w", s.random.IntN(2))
 	switch registered := s.observer.Workers[workerName]; {
 	case registered == nil || registered.State != api.WorkerReady:
-		batch.AddWorkerEvent(workerName, model.TypeWorkerRegistered, model.WorkerRegistered{WorkerProcess: model.WorkerProcess{Nonce: workerName}, Slots: 2})
+		batch.AddWorkerEvent(workerName, model.TypeWorkerRegistered, model.WorkerRegistered{WorkerProcess: model.WorkerProcess{Nonce: workerName}, Slots: 2, FormatVersion: format.Newest})
 	case s.injectsFault(15):
 		batch.CreateWant(s.generateID(), model.WantCreated{Partition: name, Source: model.SourceUser, Priority: s.random.IntN(3)})
 	case s.injectsFault(40):
 		batch.CreateTaint(s.generateID(), model.TaintCreated{Partition: name, NoRebuild: s.injectsFault(3)})
+	case s.injectsFault(60):
+		batch.Add(formatSensorStream(s.random.IntN(3)), api.AnyVersion, "Reading", model.Empty{})
+	case s.injectsFault(600):
+		defined := model.JobDefined{Job: s.observer.Jobs["b"].Info.Job, RebuildRequested: true}
+		defined.Version = api.JobVersion(s.generateID())
+		batch.Add(model.KindJob.Stream(realm, "b"), api.AnyVersion, model.TypeJobDefinedV2, defined)
 	case s.injectsFault(30) && len(wants) > 0:
 		want := wants[s.random.IntN(len(wants))]
 		batch.CancelWant(want.ID, want.Partition, model.WantOutcome{})
@@ -229,7 +275,8 @@ func (s *simulation) step() {
 	if s.injectsFault(200) {
 		s.nodes[s.random.IntN(2)] = s.newNode()
 	}
-	if s.stepNode(s.nodes[0]); s.hasFaults {
+	s.stepNode(s.nodes[0])
+	if s.hasFaults {
 		s.stepNode(s.nodes[1])
 	}
 	due := s.deliveries
@@ -242,6 +289,12 @@ func (s *simulation) step() {
 		}
 	}
 	s.foldLog(s.observer, s.observeEvent)
+	require.NoError(s.t, s.observer.CheckInvariants())
+	for _, j := range s.jobs {
+		if j.lease.IsLost() {
+			s.sendAppend(model.NewExitConfirmation(j.run.ID, j.run.Worker).Appends(), nil)
+		}
+	}
 	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool { return j.lease.IsLost() })
 	for _, j := range s.jobs {
 		s.stepJob(j)
@@ -249,10 +302,10 @@ func (s *simulation) step() {
 }
 
 // runSeed returns the runs, once all work has ended after the last fault.
-func runSeed(t *testing.T, seed uint64) buildtest.Runs {
+func runSeed(t *testing.T, seed uint64, faultyStepCount int) buildtest.Runs {
 	s := newSimulation(t, seed)
 	s.hasFaults = true
-	for range 3000 {
+	for range faultyStepCount {
 		s.step()
 	}
 	s.foldLog(s.nodes[0].state, func(api.Event) {})
@@ -261,10 +314,13 @@ func runSeed(t *testing.T, seed uint64) buildtest.Runs {
 	for range 2000 {
 		s.step()
 	}
-	for _, items := range []any{s.observer.Wants, s.observer.Runs, s.observer.Targets, s.observer.Taints} {
+	for _, items := range []any{s.observer.Wants, s.observer.Runs, s.observer.RevokedRuns, s.observer.Targets, s.observer.Taints, s.observer.Stale, s.observer.UnscannedJobs} {
 		require.Empty(t, items)
 	}
 	s.requireCurrentLineage()
+	for index := range 3 {
+		s.requireNoStaleInstance(index)
+	}
 	return buildtest.CheckHistory(t, s.store, realm)
 }
 
@@ -281,11 +337,35 @@ func (s *simulation) requireCurrentLineage() {
 	}
 }
 
+func formatSensorStream(index int) string { return fmt.Sprint(realm, "/sensor/", index, "/bay") }
+
+func (s *simulation) requireNoStaleInstance(index int) {
+	readHead := func(name string) model.PartitionHead {
+		head, err := model.Reader(s.readStream).ReadPartition(name)
+		require.NoError(s.t, err)
+		return head
+	}
+	readPosition := func(stream string, version api.Version) api.Position {
+		event, _, err := model.Reader(s.readStream).ReadEvent(stream, version)
+		require.NoError(s.t, err)
+		return event.Position
+	}
+	if head := readHead(fmt.Sprint(realm, "/a/", index)); head.State == api.PartitionBuilt {
+		require.Less(s.t, readPosition(formatSensorStream(index), api.StreamEnd), readPosition(model.KindRun.Stream(realm, head.RunID), 0), "a/%d lacks a reading", index)
+	}
+	if head := readHead(fmt.Sprint(realm, "/b/", index)); head.State == api.PartitionBuilt {
+		require.Equal(s.t, s.observer.Jobs["b"].Info.CodeVersion, head.CodeVersion)
+	}
+	for _, omitted := range readHead(fmt.Sprint(realm, "/c/", index)).OmittedInputs {
+		require.NotEqual(s.t, api.PartitionBuilt, readHead(omitted).State, "c/%d lacks %s", index, omitted)
+	}
+}
+
 func TestRacingSchedulersWorkersAndUsersKeepThePromises(t *testing.T) {
 	outcomeCounts := make(map[string]int)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			for _, outcome := range runSeed(t, seed).ListOutcomes() {
+			for _, outcome := range runSeed(t, seed, 3000).ListOutcomes() {
 				outcomeCounts[outcome]++
 			}
 		})
@@ -296,6 +376,16 @@ func TestRacingSchedulersWorkersAndUsersKeepThePromises(t *testing.T) {
 	}
 }
 
+// In a long run, a later taint or reading repairs most instances that a missed event has left stale.
+func TestNoInstanceStaysStaleAfterShortRaces(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			runSeed(t, seed, 400)
+		})
+	}
+}
+
 func TestDecisionsAreDeterministic(t *testing.T) {
-	require.Equal(t, runSeed(t, 100), runSeed(t, 100))
+	require.Equal(t, runSeed(t, 100, 3000), runSeed(t, 100, 3000))
 }

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -13,20 +14,18 @@ const (
 	maxTaintStepInstances = 500
 )
 
-// planTaint advances the oldest taint by one step, and reports whether wants and runs must wait for it.
-// They wait without a timeout, even if the step keeps failing: an instance that the taint has not reached must not
-// satisfy a later want or be read by a new run. Later taints wait too, because they skip what this one has tainted.
-func (s *Scheduler) planTaint() (isCascading bool) {
+// planTaint advances the oldest taint by one step. Later taints wait, because they skip what this one has tainted.
+// Wants and runs wait only if a model.LineageCheck finds that the taint can reach them.
+func (s *Scheduler) planTaint() {
 	taint := s.state.FindOldestTaint()
 	if taint == nil {
-		return false
+		return
 	}
 	key := model.Key{Kind: model.KindTaint, Name: taint.ID}
 	s.attemptStep(key, func() error {
 		step := taintStep{state: s.state, reader: s.environment.Reader, taint: taint, batch: s.addDecision(key), generateID: s.generateID}
 		return step.buildBatch()
 	})
-	return true
 }
 
 // taintStep builds one append of the cascade that is described at model.Taint.
@@ -99,13 +98,8 @@ func (t *taintStep) cancelRun(run *model.Run, taintedPartition string) error {
 	if isSealed, err := t.reader.IsSealed(stream); isSealed || err != nil {
 		return err // The store refuses the run's success too.
 	}
-	isQueueSealed, err := t.reader.IsSealed(model.KindQueue.Stream(t.state.Realm, run.Worker))
-	endRun := t.batch.RevokeRun
-	if isQueueSealed {
-		endRun = t.batch.EndRun // The worker stops the job when its next heartbeat is refused.
-	}
-	endRun(run.ID, &run.RunScheduled, api.StreamExists, model.NewTaintedOutcome(taintedPartition))
-	return err
+	t.batch.RevokeRun(run.ID, &run.RunScheduled, api.StreamExists, model.NewTaintedOutcome(taintedPartition))
+	return t.batch.OmitSealedStreams(t.reader, &run.RunScheduled)
 }
 
 // visitRoot also cancels a live run, which may have read the data that the taint declares wrong.
@@ -133,25 +127,36 @@ func (t *taintStep) visitConsumers(instance api.Instance) error {
 	return err
 }
 
-// taintInstance taints instance if it is current. An empty RunID stands for the current one.
+// taintInstance applies the taint to instance as described at model.Reader.FindTaintedRecord.
 func (t *taintStep) taintInstance(instance api.Instance) error {
 	t.readCount++
 	stream := model.PartitionStream(instance.Partition)
+	message := model.FormatMessage("taint %s: %s", t.taint.ID, cmp.Or(t.taint.Reason, "no reason given"))
 	head, err := t.reader.ReadPartition(instance.Partition)
-	instance.RunID = cmp.Or(instance.RunID, head.RunID)
-	if err != nil || !head.IsInstance(instance.RunID) || t.batch.Contains(stream) {
+	isHandled := !head.IsInstance(head.RunID) && (head.Message == message || t.isRebuilding(instance.Partition))
+	// A consumer whose tick is not due stays tainted when a retraction rebuilds its input.
+	isHandled = isHandled || t.taint.Reason == earlyTickReason && instance.RunID != "" && isRetracted(head)
+	if err != nil || isHandled || t.batch.Contains(stream) {
 		return err
 	}
-	t.progress.Instances = append(t.progress.Instances, instance)
-	if t.batch.Require(stream, head.Version); head.IsSealed {
+	record, err := t.reader.FindTaintedRecord(instance, head, !t.taint.NoRebuild)
+	if record == nil {
+		return err
+	}
+	t.progress.Instances = append(t.progress.Instances, api.Instance{Partition: instance.Partition, RunID: record.RunID})
+	t.batch.Require(stream, head.Version)
+	if head.IsSealed {
 		return nil
 	}
-	t.batch.Add(stream, head.Version, model.TypePartitionTainted, model.PartitionRecord{
-		RunID: head.RunID, Job: head.Job, Message: model.FormatMessage("taint %s: %s", t.taint.ID, cmp.Or(t.taint.Reason, "no reason given")),
-	})
+	t.batch.Add(stream, head.Version, model.TypePartitionTainted, model.PartitionRecord{RunID: record.RunID, Job: record.Job, Message: message})
 	if !t.taint.NoRebuild {
 		t.batch.CreateWant(model.GeneratedIDPrefix+"rebuild:"+t.generateID(),
-			model.WantCreated{Partition: instance.Partition, Source: model.SourceTaint, DiscoveredInputs: head.DiscoveredInputs})
+			model.WantCreated{Partition: instance.Partition, Source: model.SourceTaint, DiscoveredInputs: record.DiscoveredInputs})
 	}
 	return nil
+}
+
+func (t *taintStep) isRebuilding(name string) bool {
+	target := t.state.Targets[name]
+	return target != nil && slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return want.Source == model.SourceTaint })
 }

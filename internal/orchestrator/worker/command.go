@@ -17,24 +17,33 @@ const ownProgram = "realmlog"
 
 // systemVariables are inherited by every job. Any other variable of the worker
 // may be a secret, and what a job prints is stored in readable events.
-var systemVariables = []string{"PATH", "HOME", "USER", "LANG", "LC_ALL", "LC_CTYPE", "TZ", "TMPDIR"}
+var systemVariables = []string{"PATH", "HOME", "USER", "LANG", "LC_ALL", "LC_CTYPE", "TZ"}
 
-func (e *execution) buildCommand(files workspace) (command supervisor.Command, err error) {
+func (e *execution) buildCommand(files workspace, httpEndpoint string) (command supervisor.Command, err error) {
 	command = supervisor.Command{Directory: files.directory, Arguments: e.scheduled.Job.Command}
 	variables := e.buildEnvironment(files)
+	variables["REALMLOG_HTTP_ENDPOINT"] = httpEndpoint
+	codeDirectory := ""
+	if e.scheduled.Job.CodeHash != "" {
+		codeDirectory = files.resolvePath(codeDirectoryName)
+		command.Directory = codeDirectory
+	}
 	for _, name := range slices.Sorted(maps.Keys(variables)) {
 		command.Environment = append(command.Environment, name+"="+variables[name])
 	}
-	command.Path, err = findProgram(command.Arguments)
+	command.Path, err = findProgram(command.Arguments, codeDirectory)
 	return command, err
 }
 
-func findProgram(arguments []string) (string, error) {
+// findProgram resolves a relative path, such as ./run.sh, in codeDirectory unless that is empty.
+func findProgram(arguments []string, codeDirectory string) (string, error) {
 	switch {
 	case len(arguments) == 0:
 		return "", exec.ErrNotFound
 	case arguments[0] == ownProgram:
 		return os.Executable()
+	case codeDirectory != "" && strings.Contains(arguments[0], "/") && !filepath.IsAbs(arguments[0]):
+		return exec.LookPath(filepath.Join(codeDirectory, arguments[0]))
 	}
 	path, err := exec.LookPath(arguments[0])
 	if err != nil {
@@ -50,6 +59,7 @@ func (e *execution) buildEnvironment(files workspace) map[string]string {
 			variables[name] = value
 		}
 	}
+	variables["TMPDIR"] = files.resolvePath(temporaryDirectoryName)
 	maps.Copy(variables, e.scheduled.Job.Env)
 	maps.Copy(variables, map[string]string{
 		"REALMLOG_PARTITION": e.scheduled.Partition,
@@ -61,8 +71,11 @@ func (e *execution) buildEnvironment(files workspace) map[string]string {
 		"REALMLOG_OUTPUT":    files.resolvePath(outputFileName),
 		"REALMLOG_RESULT":    files.resolvePath(resultFileName),
 	})
-	if len(e.scheduled.Inputs) > 0 {
+	if files.hasManifest() {
 		variables["REALMLOG_INPUT_MANIFEST"] = files.resolvePath(manifestFileName)
+	}
+	if len(e.scheduled.Job.OptionalInputs) > 0 {
+		variables["REALMLOG_OMITTED_INPUTS"] = files.resolvePath(omittedFileName)
 	}
 	for name, value := range e.scheduled.Parameters {
 		variables["REALMLOG_PARAM_"+strings.ToUpper(name)] = value

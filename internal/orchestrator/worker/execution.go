@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/worker/supervisor"
 )
@@ -53,12 +53,14 @@ func (e *execution) executeRun(ctx context.Context, position api.Position) (err 
 	if err == nil {
 		result = e.produceResult(ctx, files, position)
 	}
-	if err = e.awaitLease(ctx, e.lease.IsStarted); err == nil {
+	err = e.awaitLease(ctx, e.lease.IsStarted)
+	if err == nil {
 		err = e.reportResult(ctx, result)
 	}
 	if err != nil {
-		// The run has ended in another way, and its log may say why.
+		// Another writer has ended the run. The remaining log is still stored for diagnosis.
 		e.appendLog(e.log.readRemainder())
+		e.confirmExit()
 	}
 	return err
 }
@@ -68,7 +70,8 @@ func (e *execution) executeRun(ctx context.Context, position api.Position) (err 
 func (e *execution) newReader(ctx context.Context, position api.Position) model.Reader {
 	return func(request api.ReadStreamRequest) (api.StreamPage, error) {
 		realm, _ := api.SplitStream(request.Stream)
-		if request.Stale = realm == e.realm; request.Stale {
+		request.Stale = realm == e.realm
+		if request.Stale {
 			request.MinPosition = position
 		}
 		return retryCall(ctx, func() (api.StreamPage, error) { return e.Store.ReadStream(ctx, request) })
@@ -88,10 +91,11 @@ func (e *execution) renewLease(ctx context.Context) {
 		var appends []api.StreamAppend
 		e.withLock(func() { appends = e.lease.Send(supervisor.Now()) })
 		sendContext, cancel := context.WithTimeout(ctx, e.lease.SendTimeout())
-		_, err := e.Store.Append(sendContext, appends...)
+		_, err := e.sendAppends(sendContext, appends)
 		cancel()
 		e.withLock(func() {
-			if e.lease.Complete(supervisor.Now(), err); e.job != nil && err == nil {
+			e.lease.Complete(supervisor.Now(), err)
+			if e.job != nil && err == nil {
 				e.job.SetDeadline(min(e.lease.Deadline(), e.timeoutTime))
 			}
 		})
@@ -111,7 +115,11 @@ func (e *execution) produceResult(ctx context.Context, files workspace, position
 	defer cancel()
 	defer context.AfterFunc(e.stopping, cancel)()
 	var exit supervisor.Exit
-	err := files.writeInputs(e.newReader(ctx, position))
+	reader := e.newReader(ctx, position)
+	err := files.writeInputs(reader)
+	if err == nil {
+		err = files.writeCode(reader, &e.codeCache)
+	}
 	if err == nil {
 		exit, err = e.runJob(ctx, files)
 	}
@@ -119,7 +127,9 @@ func (e *execution) produceResult(ctx context.Context, files workspace, position
 	switch {
 	case (err != nil || exit.Killed || exit.Status.Signaled() || exit.LaunchError != "") && e.stopping.Err() != nil:
 		e.announceStop()
-		outcome = model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonWorkerStopped, Message: "worker " + e.Name + " was stopped"}
+		outcome = model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonWorkerStopped, Message: "worker " + e.scheduled.Worker + " was stopped"}
+	case model.IsDeleted(err):
+		outcome = model.NewRunFailure(model.ReasonInputsDeleted, "%v", err)
 	case err != nil:
 		outcome = model.NewRunFailure(model.ReasonLaunchFailed, "%v", err)
 	case exit.LaunchError != "":
@@ -127,7 +137,7 @@ func (e *execution) produceResult(ctx context.Context, files workspace, position
 	case exit.Killed && supervisor.Now() >= e.timeoutTime:
 		outcome = model.NewRunFailure(model.ReasonTimeout, "the job exceeded its timeout of %s", e.scheduled.Job.Timeout)
 	case exit.Killed:
-		outcome = model.NewRunFailure(model.ReasonLeaseExpired, "worker %s could not renew the lease within %s, and killed the job", e.Name, e.scheduled.LeaseTimeout)
+		outcome = model.NewRunFailure(model.ReasonLeaseExpired, "worker %s could not renew the lease within %s, and killed the job", e.scheduled.Worker, e.scheduled.LeaseTimeout)
 	default:
 		return files.readResult(exit.Status)
 	}
@@ -136,7 +146,7 @@ func (e *execution) produceResult(ctx context.Context, files workspace, position
 
 // runJob returns once no process of the job is left. The job is killed when ctx is done.
 func (e *execution) runJob(ctx context.Context, files workspace) (exit supervisor.Exit, err error) {
-	command, err := e.buildCommand(files)
+	command, err := e.buildCommand(files, e.findHTTPEndpoint(ctx))
 	if err == nil {
 		err = e.slots.Acquire(ctx, 1)
 	}
@@ -144,12 +154,14 @@ func (e *execution) runJob(ctx context.Context, files workspace) (exit superviso
 		return exit, err
 	}
 	defer e.slots.Release(1)
-	if err = e.awaitLease(ctx, func() bool { return ctx.Err() == nil && e.lease.MayLaunch(supervisor.Now()) }); err != nil {
+	err = e.awaitLease(ctx, func() bool { return ctx.Err() == nil && e.lease.MayLaunch(supervisor.Now()) })
+	if err != nil {
 		return exit, err
 	}
 	e.withLock(func() {
 		now := supervisor.Now()
-		if e.timeoutTime = now + time.Duration(e.scheduled.Job.Timeout); e.timeoutTime <= now {
+		e.timeoutTime = now + time.Duration(e.scheduled.Job.Timeout)
+		if e.timeoutTime <= now {
 			e.timeoutTime = math.MaxInt64
 		}
 		e.job, err = e.supervisor.Launch(command, min(e.lease.Deadline(), e.timeoutTime))

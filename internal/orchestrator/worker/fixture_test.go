@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/orchestrator"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/worker"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // fixture is a realm in this process whose worker starts real processes.

@@ -69,7 +69,7 @@ func (l *Lease) Complete(now time.Duration, err error) {
 		// The runs of one worker share a phase, so their heartbeats share a request and a commit.
 		phase := time.Duration(crc32.ChecksumIEEE([]byte(l.nonce))) * time.Microsecond
 		l.nextSendTime = (l.renewedAt + phase).Truncate(l.interval) + l.interval - phase
-	case model.IsConflict(err):
+	case model.IsConflict(err), !l.isStarted && api.CodeOf(err) == api.CodePermissionDenied:
 		l.isLost = true
 	default:
 		l.nextSendTime = now + min(maxResendDelay, l.interval)
@@ -79,7 +79,7 @@ func (l *Lease) Complete(now time.Duration, err error) {
 // IsStarted reports whether this process's RunStarted has committed. Only then may it end the run.
 func (l *Lease) IsStarted() bool { return l.isStarted }
 
-// IsLost reports whether the run has ended or belongs to another process.
+// IsLost reports whether the run has ended or belongs to another process or user.
 func (l *Lease) IsLost() bool { return l.isLost }
 
 // Deadline returns the time at which the job must be killed, or 0 if there may be none.

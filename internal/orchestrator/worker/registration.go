@@ -2,14 +2,24 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
-// registerProcess replaces any earlier process that has the worker's name.
+var errReplaced = errors.New("another process has registered")
+
+// isNameConflict reports whether another process has taken the worker's name, or another user has it.
+// The refusal for a missing grant has no Stream.
+func isNameConflict(err error) bool {
+	return errors.Is(err, errReplaced) || api.CodeOf(err) == api.CodePermissionDenied && api.AsError(err, api.CodeInternal).Stream != ""
+}
+
+// registerProcess replaces any earlier process that has the worker's name, unless that is bound to another user.
 func (w *worker) registerProcess(ctx context.Context) (api.AppendResult, error) {
 	for expected := api.NoStream; ; {
 		result, err := w.appendRegistration(ctx, expected)
@@ -26,7 +36,9 @@ func (w *worker) registerProcess(ctx context.Context) (api.AppendResult, error) 
 
 // appendRegistration is conditional on the expected version, so that a delayed registration cannot replace a later process.
 func (w *worker) appendRegistration(ctx context.Context, expected api.Version) (api.AppendResult, error) {
-	registration := model.WorkerRegistered{WorkerProcess: model.WorkerProcess{Nonce: w.nonce}, Slots: w.Slots, Labels: w.Labels}
+	registration := model.WorkerRegistered{
+		WorkerProcess: model.WorkerProcess{Nonce: w.nonce}, Slots: w.Slots, Labels: w.Labels, FormatVersion: format.Newest, Renews: w.Builds != nil,
+	}
 	result, err := w.appendWorkerEvent(ctx, expected, model.TypeWorkerRegistered, registration)
 	if err == nil {
 		slog.Info("worker registered", "realm", w.realm, "worker", w.Name, "slots", w.Slots)
@@ -44,12 +56,13 @@ func (w *worker) handleWorkerEvent(ctx context.Context, event api.Event) error {
 	case event.Type == model.TypeWorkerLost && process.Nonce == w.nonce:
 		w.isLost = true
 	case event.Type == model.TypeWorkerRegistered && process.Nonce != w.nonce:
-		err = fmt.Errorf("another process has registered as worker %q in realm %q; give each worker its own name", w.Name, w.realm)
+		err = fmt.Errorf("%w as worker %q in realm %q; give each worker its own --name, or omit the flag", errReplaced, *w.currentName.Load(), w.realm)
 	}
 	if err != nil || !w.isLost {
 		return err
 	}
-	if _, err = w.appendRegistration(ctx, event.Version); api.CodeOf(err) == api.CodeWrongExpectedVersion {
+	_, err = w.appendRegistration(ctx, event.Version)
+	if api.CodeOf(err) == api.CodeWrongExpectedVersion {
 		return nil
 	}
 	w.isLost = false
@@ -66,8 +79,7 @@ func (w *worker) announceStop() {
 
 func (w *worker) appendWorkerEvent(ctx context.Context, expected api.Version, eventType string, data any) (api.AppendResult, error) {
 	batch := model.NewBatch(w.realm, model.GenerateNonce())
-	batch.Require(model.KindWorker.Stream(w.realm, w.Name), expected)
-	batch.AddWorkerEvent(w.Name, eventType, data)
+	batch.Add(model.KindWorker.Stream(w.realm, *w.currentName.Load()), expected, eventType, data)
 	results, err := w.appendBatch(ctx, batch)
 	if err != nil {
 		return api.AppendResult{}, err

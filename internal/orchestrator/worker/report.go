@@ -26,7 +26,8 @@ func (e *execution) addChunk(batch *model.Batch, kind model.Kind, eventType stri
 
 func (e *execution) appendChunk(ctx context.Context, kind model.Kind, eventType string, data []byte) (err error) {
 	batch := model.NewBatch(e.realm, model.GenerateNonce())
-	if e.addChunk(batch, kind, eventType, data); len(data) > 0 {
+	e.addChunk(batch, kind, eventType, data)
+	if len(data) > 0 {
 		_, err = e.appendBatch(ctx, batch)
 	}
 	return err
@@ -52,12 +53,22 @@ func (e *execution) reportResult(ctx context.Context, result jobResult) error {
 	batch.EndRun(e.runID, &e.scheduled, api.StreamExists, result.RunOutcome)
 	e.addChunk(batch, model.KindOutput, model.TypeOutputChunk, result.outputData)
 	e.addChunk(batch, model.KindLog, model.TypeLogChunk, e.log.readRemainder())
-	// A heartbeat that meets this append's own seal cancels ctx, so ctx must not hide the outcome.
+	// The append uses e.reporting, because ctx is canceled as soon as this append's seal refuses a heartbeat.
 	_, err := e.appendBatch(e.reporting, batch)
 	if outcome, found := ReplaceRefusedSuccess(result.RunOutcome, err); found {
 		return e.reportResult(ctx, jobResult{RunOutcome: outcome})
 	}
+	if err == nil && !result.ImpliesExit() {
+		e.confirmExit()
+	}
 	return err
+}
+
+// confirmExit lets the successor of a revoked run start before the lease has elapsed. No process of the job may be left.
+func (e *execution) confirmExit() {
+	if _, err := e.appendBatch(e.reporting, model.NewExitConfirmation(e.runID, e.nonce)); err != nil {
+		slog.Warn("the job's exit was not recorded, so its partition waits for the lease timeout", "run", e.runID, "error", err)
+	}
 }
 
 // ReplaceRefusedSuccess returns the outcome to report instead, if err says that

@@ -10,13 +10,15 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobcode"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/worker/supervisor"
@@ -32,18 +34,25 @@ const (
 // Config configures a worker.
 type Config struct {
 	Store api.Store
+	// Builds receives the renewals of the registration. If it is nil, the loss of an idle worker goes unnoticed.
+	Builds api.Builds
 	// Name is unique in the realm. A later process with the same name replaces this one.
+	// Empty selects a name that is derived from the host name, and changes if another process takes it.
 	Name   string
 	Slots  int
 	Labels []string
 	// Endpoint is the REALMLOG_ENDPOINT of jobs.
 	Endpoint string
+	// HTTPEndpoint is their REALMLOG_HTTP_ENDPOINT. The default is a serving node's address with HTTPScheme.
+	HTTPEndpoint, HTTPScheme string
 	// PassEnvironment names variables that jobs inherit, beyond those that only describe the system.
 	PassEnvironment []string
 	// WorkDirectory holds the files of live runs; the default is os.TempDir.
 	WorkDirectory string
 	// OutputDirectory keeps the outputs above api.MaxOutputBytes, by hash.
 	OutputDirectory string
+	// StateDirectory, unless empty, keeps a derived name and the code of jobs across restarts.
+	StateDirectory string
 }
 
 func (c Config) validate() error {
@@ -57,20 +66,28 @@ func (c Config) validate() error {
 	return err
 }
 
-// worker appends nothing while it is idle. It follows its two streams, and the
-// scheduler learns of its loss from the first run that it does not start.
+// worker appends nothing while it is idle. It follows its two streams and renews its registration.
 type worker struct {
 	Config
-	realm, nonce     string
+	realm, nonce string
+	// currentName starts as Name, and changes only if hasDerivedName is true.
+	currentName      atomic.Pointer[string]
+	hasDerivedName   bool
 	scratchDirectory string
 	supervisor       *supervisor.Supervisor
+	codeCache        jobcode.Cache
+	httpEndpoint     atomic.Pointer[httpEndpoint]
 	// slots keeps a new job from overlapping a canceled one that is still being killed.
 	slots *semaphore.Weighted
 	// stopping is done once jobs are to be killed, and reporting shutdownTimeout later.
 	stopping, reporting context.Context
+	stop                context.CancelCauseFunc
 	stopAnnouncement    sync.Once
-	// isLost is true from a WorkerLost event of this process until it has registered again. Only handleWorkerEvent uses it.
+	// isLost is true from a WorkerLost event of this process until it has registered again.
 	isLost bool
+
+	// history is the api.HistoryID in which the worker has registered.
+	history atomic.Uint64
 
 	executions sync.WaitGroup
 	// revokers has a context.CancelFunc for each run ID.
@@ -80,17 +97,21 @@ type worker struct {
 // Run executes runs until ctx is done. It then kills their jobs and returns the runs to the scheduler.
 func Run(ctx context.Context, config Config) error {
 	w := &worker{Config: config, nonce: model.GenerateNonce(), slots: semaphore.NewWeighted(int64(config.Slots))}
-	if err := config.validate(); err != nil {
+	if err := w.selectName(); err != nil {
+		return err
+	}
+	if err := w.validate(); err != nil {
 		return err
 	}
 	if err := w.startSupervisor(); err != nil {
 		return err
 	}
 	defer w.supervisor.Close()
+	w.codeCache.Directory = filepath.Join(cmp.Or(w.StateDirectory, w.scratchDirectory), "realmlog-code-cache")
 	stopping, stop := context.WithCancelCause(ctx)
 	reporting, stopReporting := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopReporting()
-	w.stopping, w.reporting = stopping, reporting
+	w.stopping, w.reporting, w.stop = stopping, reporting, stop
 	go func() {
 		<-w.supervisor.Done()
 		stop(supervisor.ErrExited)
@@ -119,7 +140,8 @@ func (w *worker) startSupervisor() error {
 	if err != nil {
 		return fmt.Errorf("create the work directory: %w", err)
 	}
-	if w.supervisor, err = supervisor.Start(w.scratchDirectory); err != nil {
+	w.supervisor, err = supervisor.Start(w.scratchDirectory)
+	if err != nil {
 		return errors.Join(err, os.Remove(w.scratchDirectory))
 	}
 	return nil
@@ -131,8 +153,26 @@ func (w *worker) serveAssignments(ctx context.Context) error {
 		return err
 	}
 	w.realm = status.Realm
+	w.setHTTPEndpoint(status)
+	if w.Builds != nil {
+		w.executions.Go(func() { w.renewRegistration(ctx) })
+	}
+	for {
+		err := w.serveCurrentName(ctx)
+		if !isNameConflict(err) || !w.hasDerivedName {
+			return err
+		}
+		if err := w.deriveNewName(); err != nil {
+			return err
+		}
+	}
+}
+
+// serveCurrentName registers the process and follows its streams. The runs that it has started outlive the call.
+func (w *worker) serveCurrentName(ctx context.Context) error {
+	w.isLost = false
 	// The end of the queue is read first, so that no assignment after the registration is missed.
-	queue := api.ReadStreamRequest{Stream: model.KindQueue.Stream(w.realm, w.Name), Limit: 1}
+	queue := api.ReadStreamRequest{Stream: model.KindQueue.Stream(w.realm, *w.currentName.Load()), Limit: 1}
 	if page, err := retryCall(ctx, func() (api.StreamPage, error) { return w.Store.ReadStream(ctx, queue) }); err == nil {
 		queue.From = new(page.LastVersion + 1)
 	} else if api.CodeOf(err) != api.CodeNotFound {
@@ -152,6 +192,9 @@ func (w *worker) serveAssignments(ctx context.Context) error {
 
 func (w *worker) followStream(ctx context.Context, stream string, from api.Version, handle func(context.Context, api.Event) error) error {
 	for event, err := range api.SubscribeStream(ctx, w.Store, api.ReadStreamRequest{Stream: stream, From: new(from)}) {
+		if err == nil {
+			err = w.checkHistory(event.History)
+		}
 		if err == nil {
 			err = handle(ctx, event)
 		}
@@ -193,7 +236,7 @@ func (w *worker) startExecution(runID string, position api.Position) {
 }
 
 func (w *worker) appendBatch(ctx context.Context, batch *model.Batch) ([]api.AppendResult, error) {
-	return retryCall(ctx, func() ([]api.AppendResult, error) { return w.Store.Append(ctx, batch.Appends()...) })
+	return retryCall(ctx, func() ([]api.AppendResult, error) { return w.sendAppends(ctx, batch.Appends()) })
 }
 
 // retryCall repeats an idempotent call until the store gives a final answer or ctx is done.

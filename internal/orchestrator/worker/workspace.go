@@ -11,22 +11,26 @@ import (
 	"path/filepath"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobcode"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 	"github.com/kolvana/realmlog/internal/orchestrator/worker/supervisor"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 const (
-	inputDirectoryName = "realmlog-inputs"
-	manifestFileName   = "realmlog-inputs.json"
-	outputFileName     = "realmlog-output"
-	resultFileName     = "realmlog-result.json"
+	inputDirectoryName     = "realmlog-inputs"
+	codeDirectoryName      = "realmlog-code"
+	temporaryDirectoryName = "realmlog-tmp"
+	manifestFileName       = "realmlog-inputs.json"
+	omittedFileName        = "realmlog-omitted.json"
+	outputFileName         = "realmlog-output"
+	resultFileName         = "realmlog-result.json"
 	// retainedFilePrefix and the hash name a file in Config.OutputDirectory.
 	retainedFilePrefix = "realmlog-sha256-"
 )
 
-// workspace is the directory of one run, and the working directory of its job.
+// workspace is the directory of one run, and the working directory of its job unless that has code.
 type workspace struct {
 	directory, outputDirectory string
 	scheduled                  *model.RunScheduled
@@ -38,6 +42,9 @@ func (e *execution) createWorkspace() (workspace, error) {
 		return workspace{}, err
 	}
 	directory, err := os.MkdirTemp(e.scratchDirectory, "")
+	if err == nil {
+		err = os.Mkdir(filepath.Join(directory, temporaryDirectoryName), 0o700)
+	}
 	return workspace{directory, e.OutputDirectory, &e.scheduled}, err
 }
 
@@ -49,8 +56,20 @@ func (w workspace) remove() {
 	}
 }
 
+// writeCode gives the run its own copy of the job's directory, so that it cannot change the code of another.
+func (w workspace) writeCode(reader model.Reader, cache *jobcode.Cache) error {
+	job := &w.scheduled.Job
+	if job.CodeHash == "" {
+		return nil
+	}
+	if err := cache.Extract(job.CodeHash, w.resolvePath(codeDirectoryName), func() ([]byte, error) { return reader.ReadCode(job) }); err != nil {
+		return fmt.Errorf("code of job %s: %w", job.Name, err)
+	}
+	return nil
+}
+
 func (w workspace) writeInputs(reader model.Reader) error {
-	if err := os.Mkdir(w.resolvePath(inputDirectoryName), 0o700); err != nil || len(w.scheduled.Inputs) == 0 {
+	if err := os.Mkdir(w.resolvePath(inputDirectoryName), 0o700); err != nil || !w.hasManifest() {
 		return err
 	}
 	for _, input := range w.scheduled.Inputs {
@@ -58,7 +77,21 @@ func (w workspace) writeInputs(reader model.Reader) error {
 			return fmt.Errorf("input %s: %w", input.Partition, err)
 		}
 	}
-	return os.WriteFile(w.resolvePath(manifestFileName), model.Encode(w.scheduled.Inputs), 0o600)
+	if len(w.scheduled.Job.OptionalInputs) > 0 {
+		if err := writeJSONList(w.resolvePath(omittedFileName), w.scheduled.OmittedInputs); err != nil {
+			return err
+		}
+	}
+	return writeJSONList(w.resolvePath(manifestFileName), w.scheduled.Inputs)
+}
+
+func (w workspace) hasManifest() bool {
+	return len(w.scheduled.Inputs)+len(w.scheduled.Job.OptionalInputs) > 0
+}
+
+// writeJSONList writes [] for a nil list.
+func writeJSONList[T any](path string, items []T) error {
+	return os.WriteFile(path, model.Encode(append([]T{}, items...)), 0o600)
 }
 
 // writeInput creates an empty file for an input without an output, and no file
@@ -111,7 +144,8 @@ func (w workspace) retainOutput(source io.Reader) (*api.Output, error) {
 	}
 	var disk vfs.OS
 	directory, err := filepath.Abs(w.outputDirectory)
-	if err = errors.Join(err, disk.MkdirAll(directory)); err != nil {
+	err = errors.Join(err, disk.MkdirAll(directory))
+	if err != nil {
 		return nil, err
 	}
 	// Workers that share the directory may have different user IDs, so the group can read.
@@ -122,7 +156,8 @@ func (w workspace) retainOutput(source io.Reader) (*api.Output, error) {
 	defer os.Remove(temporary.Name())
 	digest := model.NewOutputDigest()
 	_, err = io.Copy(io.MultiWriter(temporary, digest), source)
-	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
+	err = errors.Join(err, temporary.Sync(), temporary.Close())
+	if err != nil {
 		return nil, err
 	}
 	output := digest.Describe()

@@ -31,7 +31,7 @@ func isBuildStream(stream string) bool {
 
 func (b backend) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
 	principal := auth.PrincipalFrom(ctx)
-	if err := authorizeAppend(principal, appends); err != nil {
+	if err := b.admitAppend(ctx, principal, appends); err != nil {
 		return nil, err
 	}
 	results, err := b.inner.Append(ctx, appends...)
@@ -40,10 +40,25 @@ func (b backend) Append(ctx context.Context, appends ...api.StreamAppend) ([]api
 
 func (b backend) AppendAsync(ctx context.Context, requests []event.AppendRequest, done event.OutcomeHandler) {
 	principal := auth.PrincipalFrom(ctx)
-	requests = event.FilterRequests(requests, done, func(appends []api.StreamAppend) error { return authorizeAppend(principal, appends) })
+	requests = event.FilterRequests(requests, done, func(appends []api.StreamAppend) error { return b.admitAppend(ctx, principal, appends) })
 	b.inner.AppendAsync(ctx, requests, func(tag uint64, results []api.AppendResult, err error) {
 		done(tag, results, redactConflict(principal, err))
 	})
+}
+
+// admitAppend authorizes appends, and records principal in the worker registrations among them.
+func (b backend) admitAppend(ctx context.Context, principal *auth.Principal, appends []api.StreamAppend) error {
+	if err := authorizeAppend(principal, appends); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(appends, func(part api.StreamAppend) bool { return isBuildStream(part.Stream) }) {
+		return nil
+	}
+	if err := b.authorizeWorkerEvents(ctx, principal, appends); err != nil {
+		return err
+	}
+	recordRegisteringUser(principal, appends)
+	return b.authorizeRunEvents(ctx, principal, appends)
 }
 
 // authorizeAppend treats a condition as a read, because its result has the

@@ -13,13 +13,22 @@ import (
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
-type backend struct{ inner service.Backend }
+type backend struct {
+	inner   service.Backend
+	ownRuns *ownRunCache
+}
 
 // NewBackend returns inner limited to the grants of the principal in each call's context.
-func NewBackend(inner service.Backend) service.Backend { return backend{inner} }
+func NewBackend(inner service.Backend) service.Backend { return backend{inner, newOwnRunCache()} }
 
 // Status needs no grant, because every client discovers the nodes with it.
-func (b backend) Status(ctx context.Context) (api.Status, error) { return b.inner.Status(ctx) }
+func (b backend) Status(ctx context.Context) (api.Status, error) {
+	status, err := b.inner.Status(ctx)
+	if principal := auth.PrincipalFrom(ctx); principal != nil && !principal.Allows(auth.RoleRead, "") {
+		status.ReadPrefixes = principal.ListPrefixes(auth.RoleRead, "")
+	}
+	return status, err
+}
 
 func (b backend) BriefStatus(ctx context.Context) (api.Status, error) {
 	return b.inner.BriefStatus(ctx)

@@ -134,3 +134,11 @@ func (b builds) ListWorkers(ctx context.Context, request api.BuildListRequest) (
 func (b builds) DrainWorker(ctx context.Context, request api.DrainWorkerRequest) (api.Worker, error) {
 	return callUnlessDenied(ctx, b.inner.DrainWorker, request, b.requireItemAdmin(ctx, model.KindWorker, request.Name))
 }
+
+func (b builds) RebuildJob(ctx context.Context, request api.JobRequest) (api.JobInfo, error) {
+	return callUnlessDenied(ctx, b.inner.RebuildJob, request, b.requireItemAdmin(ctx, model.KindJob, ""))
+}
+
+func (b builds) RenewWorker(ctx context.Context, request api.RenewWorkerRequest) (api.WorkerRenewal, error) {
+	return callUnlessDenied(ctx, b.inner.RenewWorker, request, requireGrant(ctx, auth.RoleWorker, model.KindWorker.Stream(b.realm, request.Name)))
+}

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kolvana/realmlog/internal/auth"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 // NewServerOptions returns the options with which a gRPC server uses TLS and
@@ -48,7 +48,7 @@ func (i interceptor) authenticateCall(ctx context.Context) (context.Context, fun
 		}
 	}
 	ctx, release, err := i.authority.Authenticate(ctx, presented)
-	return ctx, release, wire.ToStatusError(err)
+	return ctx, release, protoconv.ToStatusError(err)
 }
 
 func (i interceptor) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {

@@ -44,3 +44,7 @@ func (m maintenance) FenceMirror(ctx context.Context, request api.FenceRequest) 
 func (m maintenance) ResolveFork(ctx context.Context, request api.ResolveForkRequest) (api.ForkResolution, error) {
 	return callUnlessDenied(ctx, m.inner.ResolveFork, request, requireAdmin(ctx))
 }
+
+func (m maintenance) RetireRealm(ctx context.Context, request api.RetireRequest) (api.Retirement, error) {
+	return callUnlessDenied(ctx, m.inner.RetireRealm, request, requireAdmin(ctx))
+}

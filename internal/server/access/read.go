@@ -20,21 +20,36 @@ func (b backend) ReadEvents(ctx context.Context, request api.ReadEventsRequest) 
 	if principal.Allows(auth.RoleRead, "") {
 		return b.inner.ReadEvents(ctx, request)
 	}
-	scope := request.Filter.StreamPrefix
-	if request.Realm != "" && !strings.HasPrefix(scope, request.Realm+"/") {
-		scope = request.Realm + "/"
+	requestedPrefix := request.Filter.StreamPrefix
+	if err := narrowReplay(principal, request.Realm, &request.Filter); err != nil {
+		return api.EventPage{}, err
+	}
+	page, err := b.inner.ReadEvents(ctx, request)
+	if api.CodeOf(err) == api.CodePermissionDenied && request.Filter.StreamPrefix != requestedPrefix {
+		// The granted prefix is not exported to this realm, which is an error only if the requested one is not either.
+		realm, _ := api.SplitStream(request.Filter.StreamPrefix)
+		request.Filter.StreamPrefix = max(realm+"/", requestedPrefix)
+		page, err = b.inner.ReadEvents(ctx, request)
+	}
+	page.Events = slices.DeleteFunc(slices.Clone(page.Events), func(event api.Event) bool { return !principal.Allows(auth.RoleRead, event.Stream) })
+	return page, err
+}
+
+// narrowReplay returns an error unless principal can read some of the replay of realm with filter.
+// It narrows filter to the grants as far as one prefix can, which lets the store skip unrelated history.
+func narrowReplay(principal *auth.Principal, realm string, filter *api.Filter) error {
+	scope := filter.LiteralPrefix()
+	if realm != "" && !strings.HasPrefix(scope, realm+"/") {
+		scope = realm + "/"
 	}
 	prefixes := principal.ListPrefixes(auth.RoleRead, scope)
 	if len(prefixes) == 0 {
-		return api.EventPage{}, principal.Require(auth.RoleRead, scope)
+		return principal.Require(auth.RoleRead, scope)
 	}
-	// A narrower filter lets the store skip unrelated history.
-	if common := service.FindCommonPrefix(prefixes[0], prefixes[len(prefixes)-1]); strings.HasPrefix(common, request.Filter.StreamPrefix) {
-		request.Filter.StreamPrefix = common
+	if common := service.FindCommonPrefix(prefixes[0], prefixes[len(prefixes)-1]); strings.HasPrefix(common, filter.StreamPrefix) {
+		filter.StreamPrefix = common
 	}
-	page, err := b.inner.ReadEvents(ctx, request)
-	page.Events = slices.DeleteFunc(slices.Clone(page.Events), func(event api.Event) bool { return !principal.Allows(auth.RoleRead, event.Stream) })
-	return page, err
+	return nil
 }
 
 // AssignCursors needs no grant: it only translates positions that an authorized call has returned.
@@ -60,11 +75,17 @@ func (b backend) ListStreams(ctx context.Context, request api.ListStreamsRequest
 		return list, err
 	}
 	list.Streams = []api.StreamInfo{}
+	probe := api.ListStreamsRequest{Prefix: request.Prefix, Limit: 1, Stale: request.Stale}
 	for _, request.Prefix = range prefixes {
 		if request.Limit == 0 {
 			return list, nil
 		}
 		part, err := b.inner.ListStreams(ctx, request)
+		if api.CodeOf(err) == api.CodePermissionDenied {
+			// As in ReadEvents, only the requested prefix must be exported.
+			_, err = b.inner.ListStreams(ctx, probe)
+			part.End = true
+		}
 		if api.CodeOf(err) == api.CodeUnknownRealm {
 			continue
 		}

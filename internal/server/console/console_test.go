@@ -1,10 +1,16 @@
 package console
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,4 +46,39 @@ func TestGridKeepsTheLastColumnsAndBoundsItsCells(t *testing.T) {
 	require.Len(t, result.Datasets, maxGridCells/maxGridColumns)
 	require.Len(t, result.Datasets[0].Columns, maxGridColumns)
 	require.Equal(t, "99", result.Datasets[0].Columns[maxGridColumns-1])
+}
+
+// listedStore lists sorted names and counts its calls.
+type listedStore struct {
+	api.Store
+	names     []string
+	callCount int
+}
+
+func (s *listedStore) ListStreams(_ context.Context, request api.ListStreamsRequest) (list api.StreamList, _ error) {
+	s.callCount++
+	for _, name := range s.names {
+		if name > request.After && strings.HasPrefix(name, request.Prefix) && len(list.Streams) < request.Limit {
+			list.Streams = append(list.Streams, api.StreamInfo{Stream: name})
+		}
+	}
+	return list, nil
+}
+
+func TestSearchFindsTheLastPartitionsOfEachDatasetWithoutListingAll(t *testing.T) {
+	store := &listedStore{names: []string{"hq/a", "hq/größe/1", "hq/z"}}
+	for hour := range 3 * 8760 {
+		for _, dataset := range []string{"hq/rollup/", "hq/zone/ä/", "hq/zone/ö/"} {
+			store.names = append(store.names, dataset+time.Date(2027, 1, 1, hour+7, 0, 0, 0, time.UTC).Format("2006-01-02T15"))
+		}
+	}
+	slices.Sort(store.names)
+	search := partitionSearch{store: store, streamPrefix: "hq/"}
+	require.NoError(t, search.searchRoots(t.Context(), ""))
+	for index := range search.paths {
+		search.paths[index] = "hq/" + search.paths[index]
+	}
+	require.Equal(t, arrangeGrid(store.names), arrangeGrid(search.paths))
+	require.False(t, search.isTruncated)
+	require.Less(t, store.callCount, len(store.names)/listingLimit)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"math"
 	"net/http"
 	"path"
 	"slices"
@@ -27,12 +28,10 @@ const (
 	stateWaiting api.PartitionState = "waiting"
 )
 
-// grid has the states of recent partitions by realm and path. The API lists
-// partitions from the oldest name on, so the grid takes its names from each
-// realm's newest wants. That also finds the partitions that have had no run yet.
+// grid has the states of the last partitions of each dataset, and of those with an active want, by realm and path.
 type grid struct {
 	Datasets []*dataset `json:"datasets"`
-	// Truncated is true if datasets were omitted to stay within maxGridCells.
+	// Truncated is true if datasets were omitted.
 	Truncated bool `json:"truncated"`
 }
 
@@ -64,18 +63,19 @@ func (h gridHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request
 
 // readGrid reads the paths that start with pathPrefix, in realm or, if it is empty, in every readable realm.
 func (h gridHandler) readGrid(ctx context.Context, realm, pathPrefix string) (grid, error) {
-	hasActiveWant, err := h.findPartitions(ctx, realm, pathPrefix)
+	found, err := h.findPartitions(ctx, realm, pathPrefix)
 	if err != nil {
 		return grid{}, err
 	}
-	result := arrangeGrid(slices.Collect(maps.Keys(hasActiveWant)))
+	result := arrangeGrid(slices.Collect(maps.Keys(found.hasActiveWant)))
+	result.Truncated = result.Truncated || found.isTruncated
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
 	for _, set := range result.Datasets {
 		set.States = make([][]api.PartitionState, len(set.Realms))
 		for rowIndex, owner := range set.Realms {
 			group.Go(func() (err error) {
-				set.States[rowIndex], err = h.readRow(ctx, owner+"/"+set.Prefix, set.Columns, hasActiveWant)
+				set.States[rowIndex], err = h.readRow(ctx, owner+"/"+set.Prefix, set.Columns, found.hasActiveWant)
 				return err
 			})
 		}
@@ -98,7 +98,7 @@ func arrangeGrid(partitions []string) grid {
 	result, cellCount := grid{Datasets: []*dataset{}}, 0
 	for _, prefix := range slices.Sorted(maps.Keys(datasets)) {
 		set := datasets[prefix]
-		set.Realms, set.Columns = sortUnique(set.Realms), sortUnique(set.Columns)
+		set.Realms, set.Columns = sortUnique(set.Realms), addMissingTimes(sortUnique(set.Columns))
 		set.Columns = set.Columns[max(0, len(set.Columns)-maxGridColumns):]
 		if cellCount += len(set.Realms) * len(set.Columns); cellCount > maxGridCells {
 			result.Truncated = true
@@ -107,6 +107,31 @@ func arrangeGrid(partitions []string) grid {
 		result.Datasets = append(result.Datasets, set)
 	}
 	return result
+}
+
+// addMissingTimes fills the last gaps in sorted columns that are all days, hours or minutes. Their interval is the shortest that occurs.
+func addMissingTimes(columns []string) []string {
+	const longestLayout = "2006-01-02T15:04"
+	layout := longestLayout[:min(max(len(columns[0]), len(time.DateOnly)), len(longestLayout))]
+	var first, last time.Time
+	interval := time.Duration(math.MaxInt64)
+	for index, column := range columns {
+		instant, err := time.Parse(layout, column)
+		if err != nil || instant.Format(layout) != column {
+			return columns
+		}
+		if index == 0 {
+			first = instant
+		} else {
+			interval = min(interval, instant.Sub(last))
+		}
+		last = instant
+	}
+	for count := 0; count < maxGridColumns && last.After(first); count++ {
+		columns = append(columns, last.Format(layout))
+		last = last.Add(-interval)
+	}
+	return sortUnique(columns)
 }
 
 func sortUnique(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }

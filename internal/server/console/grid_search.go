@@ -3,98 +3,171 @@ package console
 import (
 	"context"
 	"maps"
+	"path"
 	"slices"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
-// recentWantEventCount covers about 150 wants of a realm.
-const recentWantEventCount = 300
+const (
+	// listingLimit is the count of names up to which one listing is cheaper than a search.
+	listingLimit = 500
+	// A realm's search covers maxRootCount first path elements, and the last maxDatasetsPerRoot datasets of each.
+	maxRootCount       = 100
+	maxDatasetsPerRoot = 16
+	// lastByte follows every byte of UTF-8.
+	lastByte = "\xff"
+)
 
-// findPartitions maps the candidates for a grid to whether they have an active
-// want. It skips the realms that the user cannot read, unless that is all of them.
-func (h gridHandler) findPartitions(ctx context.Context, selectedRealm, pathPrefix string) (map[string]bool, error) {
-	realms, err := h.listRealms(ctx, selectedRealm)
-	if err != nil {
-		return nil, err
-	}
-	hasActiveWant, readableRealms := map[string]bool{}, []string{}
-	for _, realm := range realms {
-		if err = h.addListedPartitions(ctx, realm, pathPrefix, hasActiveWant); err == nil {
-			readableRealms = append(readableRealms, realm)
-			err = h.addRecentWants(ctx, realm, hasActiveWant)
-		}
-		if ignoreDenial(err) != nil {
-			return nil, err
-		}
-	}
-	if len(readableRealms) == 0 {
-		return nil, err
-	}
-	// The local realm also has the wants that have not reached their owners, and lists them without scanning its history.
-	active, err := h.builds.ListWants(ctx, api.BuildListRequest{State: api.StateActive, Limit: api.MaxBuildListLimit})
-	for _, want := range active.Wants {
-		hasActiveWant[want.Partition] = true
-	}
-	maps.DeleteFunc(hasActiveWant, func(name string, _ bool) bool {
-		owner, path := api.SplitStream(name)
-		return !slices.Contains(readableRealms, owner) || !strings.HasPrefix(path, pathPrefix)
-	})
-	return hasActiveWant, ignoreDenial(err)
+// candidates are the partitions from which a grid is arranged.
+type candidates struct {
+	hasActiveWant map[string]bool
+	isTruncated   bool
 }
 
-func ignoreDenial(err error) error {
-	if api.CodeOf(err) == api.CodePermissionDenied {
-		return nil
-	}
-	return err
-}
-
-func (h gridHandler) listRealms(ctx context.Context, selectedRealm string) ([]string, error) {
-	if selectedRealm != "" {
-		return []string{selectedRealm}, nil
-	}
+// findPartitions skips the realms that the user cannot read, unless that is all of them.
+func (h gridHandler) findPartitions(ctx context.Context, selectedRealm, pathPrefix string) (candidates, error) {
+	found := candidates{hasActiveWant: map[string]bool{}}
 	status, err := h.store.Status(ctx)
-	return append(model.NewTopology(status).Mirrored, status.Realm), err
-}
-
-// addListedPartitions adds the first page of partitions under pathPrefix. If
-// pathPrefix is empty, it only checks that the user can read those of realm.
-func (h gridHandler) addListedPartitions(ctx context.Context, realm, pathPrefix string, hasActiveWant map[string]bool) error {
-	if pathPrefix == "" {
-		_, err := h.builds.ListPartitions(ctx, api.BuildListRequest{Realm: realm, Limit: 1})
-		return err
+	if err != nil {
+		return found, err
 	}
-	list, err := h.builds.ListPartitions(ctx, api.BuildListRequest{Realm: realm, PartitionPrefix: realm + "/" + pathPrefix, Limit: maxGridColumns})
-	for _, listed := range list.Partitions {
-		addCandidate(hasActiveWant, listed.Partition, false)
+	realms := append(model.NewTopology(status).Mirrored, status.Realm)
+	if selectedRealm != "" {
+		// The local realm has the wants that have not reached their owners.
+		realms = sortUnique([]string{selectedRealm, status.Realm})
 	}
-	return err
-}
-
-// addRecentWants reads the want streams in one call, because ListWants reads
-// several events for each want; see journal/console.md.
-func (h gridHandler) addRecentWants(ctx context.Context, realm string, hasActiveWant map[string]bool) error {
-	page, err := h.store.ReadEvents(ctx, api.ReadEventsRequest{
-		Realm: realm, Backward: true, Stale: true, Limit: recentWantEventCount, Filter: api.Filter{StreamPrefix: model.KindWant.Stream(realm, "")},
+	var mutex sync.Mutex
+	var denial error
+	isShown := map[string]bool{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReads)
+	for _, realm := range realms {
+		group.Go(func() error {
+			isSelected := selectedRealm == "" || realm == selectedRealm
+			search := partitionSearch{store: h.store, streamPrefix: model.KindPartition.Stream(realm, "")}
+			active, err := h.builds.ListWants(ctx, api.BuildListRequest{Realm: realm, State: api.StateActive, Limit: api.MaxBuildListLimit})
+			if err == nil && isSelected {
+				err = search.searchRoots(ctx, pathPrefix)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if api.CodeOf(err) == api.CodePermissionDenied {
+				denial = err
+				return nil
+			}
+			if isSelected {
+				isShown[realm] = true
+			}
+			found.addRealm(realm, &search, active.Wants)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return found, err
+	}
+	if len(isShown) == 0 {
+		return found, denial
+	}
+	maps.DeleteFunc(found.hasActiveWant, func(name string, _ bool) bool {
+		owner, partitionPath := api.SplitStream(name)
+		return !isShown[owner] || !strings.HasPrefix(partitionPath, pathPrefix)
 	})
-	hasEnded := map[string]bool{}
-	for _, event := range page.Events {
-		if event.Seal {
-			hasEnded[event.Stream] = true
-		}
-		if event.Version != 0 {
-			continue
-		}
-		if want, err := model.DecodeWant(event); err == nil {
-			addCandidate(hasActiveWant, want.Partition, !hasEnded[event.Stream])
-		}
-	}
-	return err
+	return found, nil
 }
 
-func addCandidate(hasActiveWant map[string]bool, name string, isActive bool) {
-	hasActiveWant[name] = hasActiveWant[name] || isActive
+func (c *candidates) addRealm(realm string, search *partitionSearch, activeWants []api.Want) {
+	c.isTruncated = c.isTruncated || search.isTruncated
+	for _, partitionPath := range search.paths {
+		if name := realm + "/" + partitionPath; !c.hasActiveWant[name] {
+			c.hasActiveWant[name] = false
+		}
+	}
+	for _, want := range activeWants {
+		c.hasActiveWant[want.Partition] = true
+	}
+}
+
+// partitionSearch finds the last paths of each dataset of one realm. The store lists names only in ascending
+// order, so it descends by one character at a time. Its cost does not grow with the count of older partitions.
+type partitionSearch struct {
+	store        api.Store
+	streamPrefix string
+	paths        []string
+	isTruncated  bool
+}
+
+// listPaths returns up to limit paths that start with prefix, above after and below before.
+func (s *partitionSearch) listPaths(ctx context.Context, prefix, after, before string, limit int) (paths []string, _ error) {
+	list, err := s.store.ListStreams(ctx, api.ListStreamsRequest{Prefix: s.streamPrefix + prefix, After: s.streamPrefix + after, Limit: limit, Stale: true})
+	for _, listed := range list.Streams {
+		if partitionPath := strings.TrimPrefix(listed.Stream, s.streamPrefix); partitionPath < before {
+			paths = append(paths, partitionPath)
+		}
+	}
+	return paths, err
+}
+
+func (s *partitionSearch) searchRoots(ctx context.Context, prefix string) error {
+	after := ""
+	for range maxRootCount {
+		paths, err := s.listPaths(ctx, prefix, after, lastByte, listingLimit)
+		if len(paths) < listingLimit {
+			s.paths = append(s.paths, paths...)
+			return err
+		}
+		after = paths[listingLimit-1]
+		if name, _, isNested := strings.Cut(after, "/"); isNested {
+			root := max(name+"/", prefix)
+			paths = slices.DeleteFunc(paths, func(listed string) bool { return strings.HasPrefix(listed, root) })
+			if err := s.searchDatasets(ctx, root); err != nil {
+				return err
+			}
+			after = root + lastByte
+		}
+		s.paths = append(s.paths, paths...)
+	}
+	s.isTruncated = true
+	return nil
+}
+
+func (s *partitionSearch) searchDatasets(ctx context.Context, root string) error {
+	before := lastByte
+	for range maxDatasetsPerRoot {
+		paths, err := s.findLastPaths(ctx, root, before, maxGridColumns)
+		s.paths = append(s.paths, paths...)
+		if len(paths) < maxGridColumns {
+			return err
+		}
+		before = paths[0]
+		if dataset, _ := path.Split(paths[0]); path.Dir(paths[0]) == path.Dir(paths[len(paths)-1]) {
+			before = dataset
+		}
+	}
+	s.isTruncated = true
+	return nil
+}
+
+// findLastPaths returns, in ascending order, the last count paths that start with prefix and are below before.
+func (s *partitionSearch) findLastPaths(ctx context.Context, prefix, before string, count int) ([]string, error) {
+	paths, err := s.listPaths(ctx, prefix, "", before, listingLimit)
+	if len(paths) < listingLimit {
+		return paths[max(len(paths)-count, 0):], err
+	}
+	var longerPrefixes, last []string
+	for next := slices.DeleteFunc(paths, func(listed string) bool { return listed == prefix }); len(next) > 0; {
+		longer := prefix + string([]rune(next[0][len(prefix):])[0])
+		longerPrefixes = append(longerPrefixes, longer)
+		next, err = s.listPaths(ctx, prefix, longer+lastByte, before, 1)
+	}
+	for index := len(longerPrefixes) - 1; index >= 0 && err == nil && len(last) < count; index-- {
+		paths, err = s.findLastPaths(ctx, longerPrefixes[index], before, count-len(last))
+		last = append(paths, last...)
+	}
+	return last, err
 }

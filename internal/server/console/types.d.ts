@@ -6,11 +6,6 @@ type Query = Record<string, string | undefined>;
 /** Loads a view. `query` has the parameters of its link, and `signal` aborts when the user leaves it. */
 type View = (query: Query, status: Status, signal: AbortSignal) => Promise<Content[]>;
 
-interface JSON {
-  rawJSON(text: string): unknown;
-  parse(text: string, reviver: (key: string, value: unknown, context: { source: string }) => unknown): any;
-}
-
 interface Status {
   realm: string;
   node: string;
@@ -25,6 +20,14 @@ interface Status {
   members: Member[];
   mirrors: MirrorStatus[];
   links: LinkStatus[];
+  placement?: PlacementStatus;
+}
+
+interface PlacementStatus {
+  segments: number;
+  under_replicated_segments: number;
+  under_replicated_events: number;
+  nodes: { name: string; events: number; draining?: boolean }[];
 }
 
 interface Member {
@@ -33,6 +36,9 @@ interface Member {
   grpc_address: string;
   http_address: string;
   learner: boolean;
+  reachable: boolean;
+  serving: boolean;
+  storage?: boolean;
 }
 
 interface MirrorStatus {
@@ -42,9 +48,12 @@ interface MirrorStatus {
   last_contact: string | null;
   events_per_second: number;
   fork?: string;
+  retired?: boolean;
+  health?: { state: string; problems: { kind: string; message: string }[] };
 }
 
 interface LinkStatus {
+  rejects_history?: boolean;
   realm: string;
   connected: boolean;
   last_contact: string | null;
@@ -60,9 +69,9 @@ interface StoredEvent {
   id: string;
   type: string;
   time: string;
-  data?: unknown;
+  data?: string;
   data_base64?: string;
-  metadata?: unknown;
+  metadata?: string;
   metadata_base64?: string;
 }
 
@@ -91,6 +100,8 @@ interface Partition {
   updated_at?: string;
   output?: { size_bytes: number; sha256: string; uri?: string };
   inputs?: Instance[];
+  code_version?: string;
+  omitted_inputs?: string[];
   consumers?: Instance[];
   consumers_truncated?: boolean;
 }
@@ -143,6 +154,7 @@ interface BuildWorker {
   slots: number;
   labels?: string[];
   registered_at: string;
+  quarantine_reason?: string;
 }
 
 interface Dataset {

@@ -8,13 +8,13 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 // callConverted calls method with the api form of message, and stores its result in reply.
 func callConverted[Request, Response any, Reply proto.Message](ctx context.Context, method func(context.Context, Request) (Response, error), message proto.Message, reply Reply) (Reply, error) {
-	response, err := method(ctx, wire.FromMessage[Request](message))
-	return wire.ToMessage(response, reply), wire.ToStatusError(err)
+	response, err := method(ctx, protoconv.FromMessage[Request](message))
+	return protoconv.ToMessage(response, reply), protoconv.ToStatusError(err)
 }
 
 type buildsServer struct {
@@ -124,4 +124,12 @@ func (s buildsServer) ListWorkers(ctx context.Context, request *pb.BuildListRequ
 
 func (s buildsServer) DrainWorker(ctx context.Context, request *pb.DrainWorkerRequest) (*pb.Worker, error) {
 	return callConverted(ctx, s.builds.DrainWorker, request, &pb.Worker{})
+}
+
+func (s buildsServer) RebuildJob(ctx context.Context, request *pb.JobRequest) (*pb.JobInfo, error) {
+	return callConverted(ctx, s.builds.RebuildJob, request, &pb.JobInfo{})
+}
+
+func (s buildsServer) RenewWorker(ctx context.Context, request *pb.RenewWorkerRequest) (*pb.WorkerRenewal, error) {
+	return callConverted(ctx, s.builds.RenewWorker, request, &pb.WorkerRenewal{})
 }

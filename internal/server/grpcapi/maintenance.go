@@ -7,7 +7,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 type maintenanceServer struct {
@@ -17,11 +17,11 @@ type maintenanceServer struct {
 
 func (s maintenanceServer) Verify(ctx context.Context, _ *pb.VerifyRequest) (*pb.VerifyReport, error) {
 	report, err := s.maintenance.Verify(ctx)
-	return wire.ToMessage(report, &pb.VerifyReport{}), wire.ToStatusError(err)
+	return protoconv.ToMessage(report, &pb.VerifyReport{}), protoconv.ToStatusError(err)
 }
 
 func (s maintenanceServer) Backup(request *pb.BackupRequest, stream pb.Maintenance_BackupServer) error {
-	return wire.ToStatusError(s.maintenance.Backup(stream.Context(), wire.FromMessage[api.BackupRequest](request), backupWriter{stream}))
+	return protoconv.ToStatusError(s.maintenance.Backup(stream.Context(), protoconv.FromMessage[api.BackupRequest](request), backupWriter{stream}))
 }
 
 type backupWriter struct{ stream pb.Maintenance_BackupServer }
@@ -35,20 +35,28 @@ func (w backupWriter) Write(data []byte) (int, error) {
 
 func (s maintenanceServer) CheckRestoreTarget(ctx context.Context, _ *pb.CheckRestoreTargetRequest) (*pb.RestoreTarget, error) {
 	target, err := s.maintenance.CheckRestoreTarget(ctx)
-	return wire.ToMessage(target, &pb.RestoreTarget{}), wire.ToStatusError(err)
+	return protoconv.ToMessage(target, &pb.RestoreTarget{}), protoconv.ToStatusError(err)
 }
 
 func (s maintenanceServer) Restore(stream pb.Maintenance_RestoreServer) error {
+	return s.serveRestore(stream, false)
+}
+
+func (s maintenanceServer) PlanRestore(stream pb.Maintenance_PlanRestoreServer) error {
+	return s.serveRestore(stream, true)
+}
+
+func (s maintenanceServer) serveRestore(stream pb.Maintenance_RestoreServer, isDryRun bool) error {
 	first, err := stream.Recv()
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	request := api.RestoreRequest{IncarnationID: first.GetIncarnationId()}
+	request := api.RestoreRequest{IncarnationID: first.GetIncarnationId(), IgnoreCopies: first.GetIgnoreCopies(), FromArchive: api.HistoryID(first.GetFromArchive()), DryRun: isDryRun}
 	incarnation, err := s.maintenance.Restore(stream.Context(), request, &restoreReader{stream: stream, unread: first.GetData()})
 	if err != nil {
-		return wire.ToStatusError(err)
+		return protoconv.ToStatusError(err)
 	}
-	return stream.SendAndClose(wire.ToMessage(incarnation, &pb.Incarnation{}))
+	return stream.SendAndClose(protoconv.ToMessage(incarnation, &pb.Incarnation{}))
 }
 
 type restoreReader struct {
@@ -75,4 +83,8 @@ func (s maintenanceServer) FenceMirror(ctx context.Context, request *pb.FenceReq
 
 func (s maintenanceServer) ResolveFork(ctx context.Context, request *pb.ResolveForkRequest) (*pb.ForkResolution, error) {
 	return callConverted(ctx, s.maintenance.ResolveFork, request, &pb.ForkResolution{})
+}
+
+func (s maintenanceServer) RetireRealm(ctx context.Context, request *pb.RetireRequest) (*pb.Retirement, error) {
+	return callConverted(ctx, s.maintenance.RetireRealm, request, &pb.Retirement{})
 }

@@ -9,14 +9,15 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/readbudget"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 func startReadCall(ctx context.Context) (_ context.Context, endCall func()) {
 	client, _ := peer.FromContext(ctx)
-	return readbudget.StartCall(ctx, client.LocalAddr)
+	return budget.StartCall(ctx, client.LocalAddr)
 }
 
 func newReadHandler[Message, Request, Page any](
@@ -27,7 +28,7 @@ func newReadHandler[Message, Request, Page any](
 		defer endCall()
 		page, err := read(ctx, convert(message.(*Message)))
 		if err != nil {
-			return nil, wire.ToStatusError(err)
+			return nil, protoconv.ToStatusError(err)
 		}
 		return holdChunks(ctx, encode(page)), nil
 	}
@@ -44,9 +45,9 @@ func newReadHandler[Message, Request, Page any](
 	}
 }
 
-// chargeStreamingRead applies to the server-streaming calls of every service.
+// chargeStreamingRead applies to the server-streaming and bidirectional calls of every service.
 func chargeStreamingRead(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if info.IsClientStream {
+	if !info.IsServerStream {
 		return handle(server, stream)
 	}
 	ctx, endCall := startReadCall(stream.Context())
@@ -63,25 +64,34 @@ func (s chargedStream) Context() context.Context { return s.ctx }
 
 // holdChunks returns a message that counts against the read budget until gRPC frees it.
 func holdChunks(ctx context.Context, chunks event.Chunks) mem.BufferSlice {
-	return wire.NewTrackedBuffers(chunks, readbudget.HoldEncodedPage(ctx, chunks.CountBytes()))
+	return protoconv.NewTrackedBuffers(chunks, budget.HoldEncodedPage(ctx, chunks.CountBytes()))
 }
 
 // encodeEventPage clears the events of page, so that a stalled call does not retain their blocks.
-func encodeEventPage(page api.EventPage) event.Chunks {
+func (s storeServer) encodeEventPage(page api.EventPage) event.Chunks {
 	defer clear(page.Events)
-	return wire.EncodeEventPage(page)
+	return s.addFoundingID(protoconv.EncodeEventPage(page), page.History)
 }
 
-func encodeStreamPage(page api.StreamPage) event.Chunks {
+func (s storeServer) encodeStreamPage(page api.StreamPage) event.Chunks {
 	defer clear(page.Events)
-	return wire.EncodeStreamPage(page)
+	return s.addFoundingID(protoconv.EncodeStreamPage(page), page.History)
+}
+
+// addFoundingID lets the clients and workers of format version 1 carry the history. It waits for
+// version 2, because until then they can reach a node that refuses every founding_id but its own.
+func (s storeServer) addFoundingID(page event.Chunks, id api.HistoryID) event.Chunks {
+	if s.readFormatVersion != nil && s.readFormatVersion() >= format.V2 {
+		protoconv.AppendFoundingID(page, id)
+	}
+	return page
 }
 
 // sendPages blocks while the client does not read. gRPC queues messages until they exceed 64 KiB.
 func sendPages[Page any](stream grpc.ServerStream, pages iter.Seq2[Page, error], encode func(Page) event.Chunks) error {
 	for page, err := range pages {
 		if err != nil {
-			return wire.ToStatusError(api.AsError(err, api.CodeUnavailable))
+			return protoconv.ToStatusError(api.AsError(err, api.CodeUnavailable))
 		}
 		if err := stream.SendMsg(holdChunks(stream.Context(), encode(page))); err != nil {
 			return err

@@ -10,43 +10,48 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/server/service"
-	"github.com/kolvana/realmlog/internal/wire"
 )
 
 // Config has what a server serves.
 type Config struct {
-	Backend service.Backend
+	// ReadFormatVersion returns the format version of the realm. It may be nil.
+	ReadFormatVersion func() format.Version
+	Backend           service.Backend
+	// StatusChanged returns a channel that the next change of the node's role closes. It is optional.
+	StatusChanged func() <-chan struct{}
 	// Admission, Builds and Maintenance are optional.
 	Admission   service.Admission
 	Builds      api.Builds
 	Maintenance api.Maintenance
 }
 
-// receiveWindowBytes bounds the unread bytes of a stream. A fixed window avoids
+// connectionWindowBytes bounds the bytes in transit. Fixed windows avoid
 // the ping with which gRPC otherwise measures the link after received data.
-const receiveWindowBytes = 1 << 20
+const connectionWindowBytes = 4 << 20
 
 // maxHeaderBytes replaces the default of 16 MiB, which any unauthenticated call could allocate.
 const maxHeaderBytes = 64 << 10
 
 // NewServer returns a server on which further services can be registered.
-// Credentials and interceptors go in options. Append streams and subscriptions
-// never end by themselves, so end the server with Stop rather than GracefulStop.
-func NewServer(config Config, options ...grpc.ServerOption) *grpc.Server {
-	server := grpc.NewServer(append([]grpc.ServerOption{
-		grpc.ForceServerCodecV2(wire.Codec{}),
-		grpc.MaxRecvMsgSize(wire.MaxSmallRequestBytes),
+// Credentials and interceptors go in options.
+func NewServer(config Config, options ...grpc.ServerOption) Server {
+	server := newWindowedServer(append([]grpc.ServerOption{
+		grpc.ForceServerCodecV2(protoconv.Codec{}),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.ChainStreamInterceptor(newRequestBudget().interceptStream, chargeStreamingRead),
-		grpc.StaticStreamWindowSize(receiveWindowBytes),
-		grpc.StaticConnWindowSize(receiveWindowBytes),
+		grpc.ChainStreamInterceptor(chargeRequests, chargeEndedStream, chargeStreamingRead),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.WriteBufferSize(128 << 10),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: time.Minute}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 4 * time.Second, PermitWithoutStream: true}),
-	}, options...)...)
-	store := storeServer{backend: config.Backend, admission: config.Admission}
+	}, options...))
+	routing := newRoutingServer(config)
+	pb.RegisterRoutingServer(server, routing)
+	store := storeServer{backend: config.Backend, admission: config.Admission, messageCount: &routing.messageCount, readFormatVersion: config.ReadFormatVersion}
 	server.RegisterService(describeStoreService(store), store)
+	server.RegisterService(describeReplayService(config.Backend), pb.UnimplementedReplayServer{})
 	pb.RegisterAdminServer(server, adminServer{admin: config.Backend})
 	if config.Maintenance != nil {
 		pb.RegisterMaintenanceServer(server, maintenanceServer{maintenance: config.Maintenance})
@@ -64,13 +69,13 @@ type adminServer struct {
 }
 
 func (s adminServer) Init(ctx context.Context, _ *pb.InitRequest) (*pb.AdminResponse, error) {
-	return &pb.AdminResponse{}, wire.ToStatusError(s.admin.Init(ctx))
+	return &pb.AdminResponse{}, protoconv.ToStatusError(s.admin.Init(ctx))
 }
 
 func (s adminServer) AddMember(ctx context.Context, member *pb.Member) (*pb.AdminResponse, error) {
-	return &pb.AdminResponse{}, wire.ToStatusError(s.admin.AddMember(ctx, wire.FromMessage[api.Member](member)))
+	return &pb.AdminResponse{}, protoconv.ToStatusError(s.admin.AddMember(ctx, protoconv.FromMessage[api.Member](member)))
 }
 
 func (s adminServer) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequest) (*pb.AdminResponse, error) {
-	return &pb.AdminResponse{}, wire.ToStatusError(s.admin.RemoveMember(ctx, request.Name))
+	return &pb.AdminResponse{}, protoconv.ToStatusError(s.admin.RemoveMember(ctx, request.Name))
 }

@@ -18,10 +18,11 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
 	"github.com/kolvana/realmlog/internal/server/service"
-	"github.com/kolvana/realmlog/internal/wire"
 )
 
 // countingBackend has an endless log. It answers an append at once, except that
@@ -57,9 +58,13 @@ func connectStandardClient(t *testing.T, backend service.Backend) pb.StoreClient
 }
 
 func startServer(t *testing.T, backend service.Backend) *bufconn.Listener {
+	return startServerWithBudget(t, backend, budget.New(budget.DefaultCapacity))
+}
+
+func startServerWithBudget(t *testing.T, backend service.Backend, memory *budget.Budget) *bufconn.Listener {
 	listener := bufconn.Listen(64 << 10)
 	server := grpcapi.NewServer(grpcapi.Config{Backend: backend, Builds: echoingBuilds{}, Admission: service.Admission{CheckNode: func() error { return nil }, CountRefusals: func(int) {}}})
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(memory.WrapListener(listener, 100)) }()
 	t.Cleanup(server.Stop)
 	return listener
 }
@@ -79,7 +84,7 @@ func newRequest(stream string) *pb.AppendRequest {
 func TestUnaryRefusalHasStatusCodeAndDetails(t *testing.T) {
 	_, err := connectStandardClient(t, &countingBackend{}).Append(t.Context(), newRequest("a/b"))
 	require.Equal(t, codes.Aborted, status.Code(err))
-	require.Equal(t, &api.Error{Code: api.CodeWrongExpectedVersion, Stream: "a/b", CurrentVersion: new(api.Version(0))}, wire.FromStatusError(err))
+	require.Equal(t, &api.Error{Code: api.CodeWrongExpectedVersion, Stream: "a/b", CurrentVersion: new(api.Version(0))}, protoconv.FromStatusError(err))
 }
 
 func TestAppendsOfOneBatchHaveIndependentOutcomesAlsoAfterHalfClose(t *testing.T) {

@@ -8,31 +8,31 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/readbudget"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 func describeStoreService(store storeServer) *grpc.ServiceDesc {
 	backend := store.backend
 	description := replaceReadHandlers(pb.Store_ServiceDesc, map[string]grpc.MethodHandler{
-		"ReadStream":  newReadHandler(wire.FromReadStreamRequest, store.readStreamPage, encodeStreamPage),
-		"ReadEvents":  newReadHandler(wire.FromReadEventsRequest, backend.ReadEvents, encodeEventPage),
-		"ListStreams": newReadHandler(fromListStreamsRequest, backend.ListStreams, wire.EncodeStreamList),
+		"ReadStream":  newReadHandler(protoconv.FromReadStreamRequest, store.readStreamPage, store.encodeStreamPage),
+		"ReadEvents":  newReadHandler(protoconv.FromReadEventsRequest, backend.ReadEvents, store.encodeEventPage),
+		"ListStreams": newReadHandler(fromListStreamsRequest, backend.ListStreams, protoconv.EncodeStreamList),
 	})
 	return replaceLargeUnaryMethod(description, "Append", store.serveAppend)
 }
 
 func describeBuildsService(server buildsServer) *grpc.ServiceDesc {
 	convert := func(message *pb.PartitionRequest) api.PartitionRequest {
-		return wire.FromMessage[api.PartitionRequest](message)
+		return protoconv.FromMessage[api.PartitionRequest](message)
 	}
 	readEncoded := func(ctx context.Context, request api.PartitionRequest) (event.Chunks, error) {
-		output, err := readbudget.ChargeOutputReads(server.builds)(ctx, request)
+		output, err := budget.ChargeOutputReads(server.builds)(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		return wire.EncodeOutput(output)
+		return protoconv.EncodeOutput(output)
 	}
 	description := replaceReadHandlers(pb.Builds_ServiceDesc, map[string]grpc.MethodHandler{
 		"GetOutput": newReadHandler(convert, readEncoded, func(chunks event.Chunks) event.Chunks { return chunks }),

@@ -2,13 +2,15 @@ package grpcapi
 
 import (
 	"context"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/server/service"
-	"github.com/kolvana/realmlog/internal/wire"
 )
 
 // storeServer has the methods that describeStoreService does not replace.
@@ -16,29 +18,32 @@ type storeServer struct {
 	pb.UnimplementedStoreServer
 	backend   service.Backend
 	admission service.Admission
+	// messageCount counts the messages of append streams.
+	messageCount      *atomic.Int64
+	readFormatVersion func() format.Version
 }
 
 func (s storeServer) serveAppend(_ any, stream grpc.ServerStream) error {
 	if err := s.admission.AdmitAppends(1, false); err != nil {
-		return wire.ToStatusError(err)
+		return protoconv.ToStatusError(err)
 	}
 	request := new(pb.AppendRequest)
 	if err := stream.RecvMsg(request); err != nil {
 		return err
 	}
-	appends, err := wire.FromAppendRequest(request, nil)
+	appends, err := protoconv.FromAppendRequest(request, nil)
 	if err != nil {
-		return wire.ToStatusError(err)
+		return protoconv.ToStatusError(err)
 	}
 	results, err := s.backend.Append(stream.Context(), appends...)
 	if err != nil {
-		return wire.ToStatusError(err)
+		return protoconv.ToStatusError(err)
 	}
-	return stream.SendMsg(&pb.AppendResponse{Results: wire.ToAppendResults(results, nil)})
+	return stream.SendMsg(&pb.AppendResponse{Results: protoconv.ToAppendResults(results, nil)})
 }
 
 func (s storeServer) AppendStream(stream pb.Store_AppendStreamServer) error {
-	return newAppendStream(stream, s.backend, s.admission).run()
+	return newAppendStream(stream, s).run()
 }
 
 // checkBackwardStart refuses an ambiguous request: stubs without field presence omit a start of 0.
@@ -57,15 +62,15 @@ func (s storeServer) readStreamPage(ctx context.Context, request api.ReadStreamR
 }
 
 func (s storeServer) SubscribeStream(message *pb.ReadStreamRequest, stream pb.Store_SubscribeStreamServer) error {
-	request := wire.FromReadStreamRequest(message)
+	request := protoconv.FromReadStreamRequest(message)
 	if err := checkBackwardStart(&request); err != nil {
-		return wire.ToStatusError(err)
+		return protoconv.ToStatusError(err)
 	}
-	return sendPages(stream, service.ReadStreamPages(stream.Context(), s.backend, request), encodeStreamPage)
+	return sendPages(stream, service.ReadStreamPages(stream.Context(), s.backend, request), s.encodeStreamPage)
 }
 
 func (s storeServer) SubscribeEvents(request *pb.ReadEventsRequest, stream pb.Store_SubscribeEventsServer) error {
-	return sendPages(stream, service.ReplayPages(stream.Context(), s.backend, wire.FromReadEventsRequest(request)), encodeEventPage)
+	return sendPages(stream, service.ReplayUntilPlan(stream.Context(), s.backend, protoconv.FromReadEventsRequest(request), request.PlanAfterEvents), s.encodeEventPage)
 }
 
 func fromListStreamsRequest(request *pb.ListStreamsRequest) api.ListStreamsRequest {
@@ -78,5 +83,5 @@ func (s storeServer) GetStatus(ctx context.Context, request *pb.StatusRequest) (
 		readStatus = s.backend.BriefStatus
 	}
 	status, err := readStatus(ctx)
-	return wire.ToMessage(status, &pb.Status{}), wire.ToStatusError(err)
+	return protoconv.ToMessage(status, &pb.Status{}), protoconv.ToStatusError(err)
 }

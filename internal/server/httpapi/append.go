@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/eventjson"
+	"github.com/kolvana/realmlog/internal/event/eventjson"
 )
 
 func (h *handler) appendToStream(writer http.ResponseWriter, request *http.Request, body []byte) error {

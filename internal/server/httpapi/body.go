@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"io"
 	"mime"
@@ -11,21 +12,18 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/budget"
 )
 
 const (
 	// maxBodyBytes leaves room for the largest append in base64, with its IDs, types and stream names.
-	maxBodyBytes = 24 << 20
-	// maxTotalBodyBytes bounds the sum of the bodies of the requests in progress.
-	maxTotalBodyBytes = 192 << 20
-	// maxLargeBodiesBytes bounds the sum of the bodies above maxSmallBodyBytes, so that they cannot exclude small ones.
-	maxLargeBodiesBytes = 48 << 20
-	maxSmallBodyBytes   = 256 << 10
+	maxBodyBytes      = 24 << 20
+	maxSmallBodyBytes = budget.MaxSmallRequestBytes
 	// initialBodyBytes bounds what is allocated before a client has sent anything.
 	initialBodyBytes = 64 << 10
 	// bodyTimeout allows maxBodyBytes at 2 Mbit/s.
 	bodyTimeout = 2 * time.Minute
-	// stallTimeout bounds each read of a body, so that a client that has stopped sending releases its share of the budgets.
+	// stallTimeout bounds each read of a body, so that a client that has stopped sending releases its share of the budget.
 	stallTimeout = 10 * time.Second
 	// maxReadBytes bounds each read, because one of a chunked body waits until the buffer is full or the chunk ends.
 	maxReadBytes = 64 << 10
@@ -43,8 +41,9 @@ func (h *handler) withBody(handle bodyHandlerFunc) handlerFunc {
 		if err := checkContentType(request.Header.Get("Content-Type")); err != nil {
 			return err
 		}
-		body, err := h.readBody(deadlineReader{request.Body, http.NewResponseController(writer), stallTimeout}, request.ContentLength)
-		defer h.releaseBody(body)
+		memory := &budget.Request{Client: findClient(request), Timeout: budget.MaxRequestWait}
+		defer memory.Release()
+		body, err := readBody(request.Context(), deadlineReader{request.Body, http.NewResponseController(writer), stallTimeout}, request.ContentLength, memory)
 		if err != nil {
 			return err
 		}
@@ -78,13 +77,12 @@ func checkContentType(contentType string) error {
 	return nil
 }
 
-// readBody returns a result that the caller must pass to releaseBody, also if it fails.
-func (h *handler) readBody(reader deadlineReader, contentLength int64) ([]byte, error) {
+func readBody(ctx context.Context, reader deadlineReader, contentLength int64, memory *budget.Request) ([]byte, error) {
 	var body []byte
 	for startedAt := time.Now(); max(contentLength, int64(len(body))) <= maxBodyBytes; {
 		if len(body) == cap(body) {
 			capacity := selectBodyCapacity(len(body), int(contentLength))
-			if err := h.reserveCapacity(len(body), capacity); err != nil {
+			if err := memory.Grow(ctx, len(body), capacity); err != nil {
 				return body, err
 			}
 			body = slices.Grow(body, capacity-len(body))[:len(body):capacity]
@@ -109,31 +107,6 @@ func selectBodyCapacity(receivedBytes, contentLength int) int {
 		return contentLength + 1
 	}
 	return capacity
-}
-
-// reserveCapacity acquires the growth of a body from both budgets, or from neither.
-func (h *handler) reserveCapacity(oldCapacity, newCapacity int) error {
-	largeBytes := countLargeBytes(newCapacity) - countLargeBytes(oldCapacity)
-	if !h.largeBodyBudget.TryAcquire(largeBytes) {
-		return api.Errorf(api.CodeOverloaded, "large request bodies in progress use the limit of %d bytes", maxLargeBodiesBytes)
-	}
-	if !h.bodyBudget.TryAcquire(int64(newCapacity - oldCapacity)) {
-		h.largeBodyBudget.Release(largeBytes)
-		return api.Errorf(api.CodeOverloaded, "request bodies in progress use the limit of %d bytes", maxTotalBodyBytes)
-	}
-	return nil
-}
-
-func (h *handler) releaseBody(body []byte) {
-	h.bodyBudget.Release(int64(cap(body)))
-	h.largeBodyBudget.Release(countLargeBytes(cap(body)))
-}
-
-func countLargeBytes(capacity int) int64 {
-	if capacity <= maxSmallBodyBytes {
-		return 0
-	}
-	return int64(capacity)
 }
 
 // deadlineReader gives each read of a request body its own timeout.

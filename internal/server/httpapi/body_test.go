@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -18,13 +19,41 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/budget"
 )
 
+// maxLargeBodiesBytes fills the class budget.LargeRequest.
+const maxLargeBodiesBytes = 32 << 20
+
+// newLimitedHandler returns a handler whose requests all come from one client of the budget.
+func newLimitedHandler(t *testing.T) (http.Handler, *budget.Budget) {
+	memory, listener := budget.New(budget.DefaultCapacity), make(channelListener, 1)
+	_, accepted := net.Pipe()
+	listener <- accepted
+	client, err := memory.WrapListener(listener, 1).Accept()
+	require.NoError(t, err)
+	ctx, inner := context.WithValue(t.Context(), http.LocalAddrContextKey, client.LocalAddr()), NewHandler(Config{Backend: refusingBackend{}})
+	limited := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		inner.ServeHTTP(writer, request.WithContext(ctx))
+	})
+	return limited, memory
+}
+
+func requireNoRequestMemory(t *testing.T, memory *budget.Budget) {
+	for class, usedBytes := range memory.ListUsage() {
+		require.True(t, class <= budget.Call || usedBytes == 0, class)
+	}
+}
+
 func TestLargeBodiesAreRefusedEarlyOrCompleteAndDoNotExcludeSmallOnes(t *testing.T) {
+	synctest.Test(t, testLargeBodies)
+}
+
+func testLargeBodies(t *testing.T) {
 	const path, document = "/v1/streams/a/stream_sealed", `{"expected_version":0}`
 	const admittedCount = 4
 	body := document + strings.Repeat(" ", maxLargeBodiesBytes/admittedCount-1-len(document))
-	limited := NewHandler(Config{Backend: refusingBackend{}}).(*handler)
+	limited, memory := newLimitedHandler(t)
 	var handlers sync.WaitGroup
 	responses := map[*io.PipeWriter]*httptest.ResponseRecorder{}
 	for range admittedCount {
@@ -47,7 +76,7 @@ func TestLargeBodiesAreRefusedEarlyOrCompleteAndDoNotExcludeSmallOnes(t *testing
 	for _, response := range responses {
 		require.Equal(t, http.StatusConflict, response.Code)
 	}
-	require.True(t, limited.largeBodyBudget.TryAcquire(maxLargeBodiesBytes))
+	requireNoRequestMemory(t, memory)
 }
 
 func TestDiscardingIsLimitedOnlyForLargeBodies(t *testing.T) {
@@ -88,12 +117,12 @@ func TestSlowBodyIsRefusedOnlyAfterAStallOrItsTimeout(t *testing.T) {
 		{20, http.StatusServiceUnavailable, 9 * time.Second, 126 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			limited, listener := NewHandler(Config{Backend: refusingBackend{}}).(*handler), make(channelListener, 1)
-			server := &http.Server{Handler: limited, ReadHeaderTimeout: time.Minute}
+			memory, listener := budget.New(budget.DefaultCapacity), make(channelListener, 1)
+			server := &http.Server{Handler: NewHandler(Config{Backend: refusingBackend{}}), ReadHeaderTimeout: time.Minute}
 			var tasks sync.WaitGroup
 			defer tasks.Wait()
 			defer server.Close()
-			tasks.Go(func() { _ = server.Serve(listener) })
+			tasks.Go(func() { _ = server.Serve(memory.WrapListener(listener, 1)) })
 			connection, accepted := net.Pipe()
 			listener <- accepted
 			body, startedAt := `{"expected_version":0}`+strings.Repeat(" ", maxSmallBodyBytes), time.Now()
@@ -110,7 +139,7 @@ func TestSlowBodyIsRefusedOnlyAfterAStallOrItsTimeout(t *testing.T) {
 			require.Equal(t, test.status, response.StatusCode)
 			require.Equal(t, test.answerDelay, time.Since(startedAt))
 			synctest.Wait()
-			require.True(t, limited.largeBodyBudget.TryAcquire(maxLargeBodiesBytes))
+			requireNoRequestMemory(t, memory)
 		})
 	}
 }

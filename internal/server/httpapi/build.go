@@ -11,8 +11,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/eventjson"
-	"github.com/kolvana/realmlog/internal/readbudget"
+	"github.com/kolvana/realmlog/internal/budget"
+	"github.com/kolvana/realmlog/internal/event/eventjson"
 )
 
 func (h *handler) listBuildRoutes(builds api.Builds) map[string]http.Handler {
@@ -22,8 +22,9 @@ func (h *handler) listBuildRoutes(builds api.Builds) map[string]http.Handler {
 		"/v1/jobs/{name...}": methods{
 			get:               serveQuery(builds.GetJob, func(name string, _ *query) api.JobRequest { return api.JobRequest{Name: name} }),
 			http.MethodPut:    serveCommand(h, newJobApplier(builds), func(job *api.Job) *string { return &job.Name }),
-			http.MethodDelete: serveCommand(h, builds.DeleteJob, func(request *api.JobRequest) *string { return &request.Name }),
+			http.MethodDelete: serveCommand(h, builds.DeleteJob, selectJobName),
 		},
+		"/v1/jobs/{name}/rebuild":     methods{post: serveCommand(h, builds.RebuildJob, selectJobName)},
 		"/v1/wants":                   methods{get: serveQuery(builds.ListWants, parseListRequest), post: serveCommand(h, builds.CreateWant, nil)},
 		"/v1/wants/{name...}":         methods{get: serveQuery(builds.GetWant, parseGetRequest)},
 		"/v1/wants/{name}/why":        methods{get: serveQuery(builds.ExplainWant, parseGetRequest)},
@@ -58,15 +59,9 @@ func serveQuery[Request, Response any](read func(context.Context, Request) (Resp
 // absent. Unless it is nil, selectName returns the field for the name in the path.
 func serveCommand[Request, Response any](h *handler, write func(context.Context, Request) (Response, error), selectName func(*Request) *string) handlerFunc {
 	return h.withBody(func(writer http.ResponseWriter, request *http.Request, body []byte) error {
-		// Ignoring a parameter such as dry_run would execute the command.
-		if err := parseQuery(request).finish(); err != nil {
-			return err
-		}
 		var command Request
-		if len(body) > 0 {
-			if err := json.Unmarshal(eventjson.TrimByteOrderMark(body), &command, json.RejectUnknownMembers(true), limitDecodedJobs()); err != nil {
-				return api.Errorf(api.CodeInvalidArgument, "invalid body: %.500s", strings.TrimPrefix(err.Error(), "json: "))
-			}
+		if err := decodeCommand(request, body, &command); err != nil {
+			return err
 		}
 		if selectName != nil {
 			field, name := selectName(&command), request.PathValue("name")
@@ -78,6 +73,18 @@ func serveCommand[Request, Response any](h *handler, write func(context.Context,
 		response, err := write(request.Context(), command)
 		return writeResult(writer, response, err)
 	})
+}
+
+// decodeCommand decodes body, unless it is empty, into the pointer command.
+func decodeCommand(request *http.Request, body []byte, command any) error {
+	// Ignoring a parameter such as dry_run would execute the command.
+	if err := parseQuery(request).finish(); err != nil || len(body) == 0 {
+		return err
+	}
+	if err := json.Unmarshal(eventjson.TrimByteOrderMark(body), command, json.RejectUnknownMembers(true), limitDecodedJobs()); err != nil {
+		return api.Errorf(api.CodeInvalidArgument, "invalid body: %.500s", strings.TrimPrefix(err.Error(), "json: "))
+	}
+	return nil
 }
 
 // limitDecodedJobs returns an option for one body. An empty job takes 3 bytes in JSON and over 200 decoded.
@@ -92,6 +99,8 @@ func limitDecodedJobs() json.Options {
 		return errors.ErrUnsupported
 	}))
 }
+
+func selectJobName(request *api.JobRequest) *string { return &request.Name }
 
 func selectCancelID(request *api.CancelRequest) *string { return &request.ID }
 
@@ -127,7 +136,9 @@ func newJobApplier(builds api.Builds) func(context.Context, api.Job) (api.JobInf
 
 func serveOutput(builds api.Builds) handlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		output, err := callRead(request.Context(), parseQuery(request), readbudget.ChargeOutputReads(builds), api.PartitionRequest{Partition: request.PathValue("name")})
+		parameters := parseQuery(request)
+		selected := api.PartitionRequest{Partition: request.PathValue("name"), LastGood: parameters.takeBool("last_good")}
+		output, err := callRead(request.Context(), parameters, budget.ChargeOutputReads(builds), selected)
 		if err != nil {
 			return err
 		}
@@ -135,6 +146,9 @@ func serveOutput(builds api.Builds) handlerFunc {
 			return api.Errorf(api.CodeFailedPrecondition, "the output of partition %q is not in the store but at %q", output.Partition, output.URI)
 		}
 		writer.Header().Set("Realmlog-Run-Id", output.RunID)
+		if output.Outdated != "" {
+			writer.Header().Set("Realmlog-Outdated", string(output.Outdated))
+		}
 		writeBody(writer, http.StatusOK, "application/octet-stream", output.Data)
 		return nil
 	}

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/eventjson"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/event/eventjson"
 )
 
 // keepaliveInterval separates the comments that keep proxies from closing an idle subscription.
@@ -21,9 +21,7 @@ const keepaliveInterval = 15 * time.Second
 
 // sendPages writes each event as a server-sent event, and a final error as one of type "error".
 func sendPages[Page any](ctx context.Context, writer http.ResponseWriter, pages iter.Seq2[Page, error], extractEvents func(Page) []api.Event, appendID event.EncodeFunc) {
-	writer.Header().Set("Content-Type", "text/event-stream")
-	writer.Header().Set("Cache-Control", "no-store")
-	stream := &eventStream{writer: writer}
+	stream := newEventStream(writer)
 	// This flushes the headers.
 	stream.send(func(io.Writer) error { return nil })
 	defer stream.startKeepalives(ctx)()
@@ -33,8 +31,7 @@ func sendPages[Page any](ctx context.Context, writer http.ResponseWriter, pages 
 	}
 	for page, err := range pages {
 		if err != nil && ctx.Err() == nil {
-			body, _ := json.Marshal(errorBody{api.AsError(err, api.CodeInternal)})
-			stream.sendText(fmt.Sprintf("event: error\ndata: %s\n\n", body))
+			stream.sendError(err)
 		}
 		if err != nil || !stream.sendEvents(ctx, extractEvents(page), encode) {
 			return
@@ -46,6 +43,19 @@ func sendPages[Page any](ctx context.Context, writer http.ResponseWriter, pages 
 type eventStream struct {
 	mutex  sync.Mutex
 	writer http.ResponseWriter
+}
+
+func newEventStream(writer http.ResponseWriter) *eventStream {
+	writer.Header().Set("Content-Type", "text/event-stream")
+	writer.Header().Set("Cache-Control", "no-store")
+	// Without this header, nginx holds events back until its buffer is full.
+	writer.Header().Set("X-Accel-Buffering", "no")
+	return &eventStream{writer: writer}
+}
+
+func (s *eventStream) sendError(err error) {
+	body, _ := json.Marshal(errorBody{api.AsError(err, api.CodeInternal)})
+	s.sendText(fmt.Sprintf("event: error\ndata: %s\n\n", body))
 }
 
 // send calls write, flushes, and reports whether the client is still connected.

@@ -5,20 +5,23 @@ import (
 	"cmp"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/background"
+	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
 // Config has what a handler serves.
 type Config struct {
 	Backend service.Backend
+	// Scheduler admits the encoding of Arrow batches.
+	Scheduler *background.Scheduler
 	// Admission, Builds and Maintenance are optional.
 	Admission   service.Admission
 	Builds      api.Builds
@@ -52,18 +55,16 @@ func (m methods) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 type handler struct {
 	backend   service.Backend
+	scheduler *background.Scheduler
 	admission service.Admission
 	mux       *http.ServeMux
-	// bodyBudget bounds the memory of the request bodies in progress, and largeBodyBudget that of the large ones.
-	bodyBudget, largeBodyBudget *semaphore.Weighted
 }
 
 // NewHandler returns the handler of a node's HTTP port. It must not be mounted
 // on an http.ServeMux, which would redirect stream names that contain "//" or "..".
 func NewHandler(config Config) http.Handler {
 	h := &handler{
-		backend: config.Backend, admission: config.Admission, mux: http.NewServeMux(),
-		bodyBudget: semaphore.NewWeighted(maxTotalBodyBytes), largeBodyBudget: semaphore.NewWeighted(maxLargeBodiesBytes),
+		backend: config.Backend, scheduler: config.Scheduler, admission: config.Admission, mux: http.NewServeMux(),
 	}
 	routes := map[string]http.Handler{
 		"/":                     http.HandlerFunc(serveNotFound),
@@ -76,6 +77,7 @@ func NewHandler(config Config) http.Handler {
 		"/v1/streams":           methods{http.MethodGet: chargeReads(h.listStreams)},
 		"/v1/streams/{name...}": methods{http.MethodGet: chargeReads(h.readStream), http.MethodPost: h.withAdmission(h.appendToStream)},
 	}
+	maps.Copy(routes, h.listGroupRoutes())
 	if config.Maintenance != nil {
 		maps.Copy(routes, h.listMaintenanceRoutes(config.Maintenance))
 	}
@@ -108,7 +110,22 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		serveNotFound(writer, request)
 		return
 	}
+	// Health checks and metrics stay available while the budget is full.
+	if strings.HasPrefix(request.URL.Path, "/v1/") {
+		admission, err := findClient(request).AdmitCall()
+		if err != nil {
+			WriteError(writer, request, err)
+			return
+		}
+		defer admission.Release()
+	}
 	h.mux.ServeHTTP(writer, request)
+}
+
+// findClient returns nil if the listener of request has no budget.
+func findClient(request *http.Request) *budget.Client {
+	localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	return budget.FindClient(localAddress)
 }
 
 func serveNotFound(writer http.ResponseWriter, request *http.Request) {

@@ -6,10 +6,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
@@ -35,7 +37,7 @@ func serveRequest(handler http.Handler, method, path, body string) *httptest.Res
 func TestEachErrorCodeHasItsStatus(t *testing.T) {
 	for status, codes := range map[int]string{
 		400: "invalid_argument", 413: "too_large", 401: "unauthenticated", 403: "permission_denied", 404: "not_found unknown_realm",
-		409: "wrong_expected_version event_id_conflict stream_sealed failed_precondition",
+		409: "wrong_expected_version event_id_conflict event_id_expired stream_sealed failed_precondition", 410: "events_deleted",
 		429: "overloaded", 503: "unavailable owner_unreachable", 507: "disk_full", 504: "outcome_unknown", 500: "internal",
 	} {
 		for code := range strings.FieldsSeq(codes) {
@@ -55,14 +57,18 @@ func TestRecoveringNodeIsLiveButNotReady(t *testing.T) {
 }
 
 func TestBodiesBeyondTheMemoryLimitAreRefusedAndLeakNothing(t *testing.T) {
-	const freeBytes = 1 << 20
-	limited := NewHandler(Config{Backend: refusingBackend{}}).(*handler)
-	require.True(t, limited.bodyBudget.TryAcquire(maxTotalBodyBytes-freeBytes))
-	for paddingBytes, status := range map[int]int{freeBytes: http.StatusTooManyRequests, freeBytes / 2: http.StatusConflict} {
-		response := serveRequest(limited, http.MethodPost, "/v1/streams/a/stream_sealed", `{"expected_version":0}`+strings.Repeat(" ", paddingBytes))
-		require.Equal(t, status, response.Code)
-	}
-	require.True(t, limited.bodyBudget.TryAcquire(freeBytes))
+	synctest.Test(t, func(t *testing.T) {
+		const freeBytes = 1 << 20
+		limited, memory := newLimitedHandler(t)
+		other := memory.NewReservation(budget.LargeRequest, "other")
+		require.NoError(t, other.TryReserve(2*(maxLargeBodiesBytes-freeBytes)))
+		for paddingBytes, status := range map[int]int{freeBytes: http.StatusTooManyRequests, freeBytes / 2: http.StatusConflict} {
+			response := serveRequest(limited, http.MethodPost, "/v1/streams/a/stream_sealed", `{"expected_version":0}`+strings.Repeat(" ", paddingBytes))
+			require.Equal(t, status, response.Code)
+		}
+		other.Release()
+		requireNoRequestMemory(t, memory)
+	})
 }
 
 func TestDoubleSlashOutsideANameIsNotFoundInsteadOfRedirected(t *testing.T) {

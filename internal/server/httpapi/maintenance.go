@@ -23,6 +23,9 @@ func (h *handler) listMaintenanceRoutes(maintenance api.Maintenance) map[string]
 		"/v1/mirrors/{name}/fence": methods{
 			post: serveCommand(h, maintenance.FenceMirror, func(request *api.FenceRequest) *string { return &request.Realm }),
 		},
+		"/v1/mirrors/{name}/retire": methods{
+			post: serveCommand(h, maintenance.RetireRealm, func(request *api.RetireRequest) *string { return &request.Realm }),
+		},
 		"/v1/mirrors/{name}/resolve-fork": methods{
 			post: serveCommand(h, maintenance.ResolveFork, func(request *api.ResolveForkRequest) *string { return &request.Realm }),
 		},
@@ -62,7 +65,10 @@ func (w *backupWriter) Write(data []byte) (int, error) {
 func serveRestore(maintenance api.Maintenance) handlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		parameters := parseQuery(request)
-		options := api.RestoreRequest{IncarnationID: parameters.takeText("incarnation_id")}
+		options := api.RestoreRequest{
+			IncarnationID: parameters.takeText("incarnation_id"), IgnoreCopies: parameters.takeList("ignore_copies"), DryRun: parameters.takeBool("dry_run"),
+			FromArchive: parameters.takeHistoryID("from_archive"),
+		}
 		if err := parameters.finish(); err != nil {
 			return err
 		}

@@ -3,13 +3,16 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net"
 	"net/http"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/bufferpool"
+	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/eventjson"
-	"github.com/kolvana/realmlog/internal/readbudget"
+	"github.com/kolvana/realmlog/internal/event/eventjson"
+	"github.com/kolvana/realmlog/internal/event/eventtable"
 )
 
 // callRead checks the remaining parameters and calls read within the timeout parameter.
@@ -30,8 +33,7 @@ func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) 
 	parameters := parseQuery(request)
 	selection := api.ReadStreamRequest{
 		Stream:      request.PathValue("name"),
-		Generation:  parameters.takeGeneration(),
-		FoundingID:  parameters.takeFoundingID(),
+		History:     parameters.takeHistory(),
 		Backward:    parameters.takeBackward(),
 		Limit:       parameters.takeLimit(),
 		Stale:       parameters.takeStale(),
@@ -46,54 +48,58 @@ func (h *handler) readStream(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	return writePage(request.Context(), writer, page.Events, struct {
-		LastVersion api.Version       `json:"last_version"`
-		Sealed      bool              `json:"sealed"`
-		Generation  api.Generation    `json:"generation,omitempty"`
-		FoundingID  api.FoundingID    `json:"founding_id"`
-		Mirror      *api.MirrorStatus `json:"mirror,omitempty"`
-	}{page.LastVersion, page.Sealed, page.Generation, page.FoundingID, page.Mirror})
+	return writePage(writer, request, page.Events, struct {
+		LastVersion api.Version `json:"last_version"`
+		Sealed      bool        `json:"sealed"`
+		pageHistory
+		Mirror *api.MirrorStatus `json:"mirror,omitempty"`
+	}{page.LastVersion, page.Sealed, newPageHistory(page.History), page.Mirror})
 }
 
 func (h *handler) readEvents(writer http.ResponseWriter, request *http.Request) error {
 	parameters := parseQuery(request)
 	selection := api.ReadEventsRequest{
 		Realm:       parameters.takeText("realm"),
-		FoundingID:  parameters.takeFoundingID(),
+		After:       api.Cursor(parameters.takeNumber("after", 0)),
+		Token:       api.Token(parameters.takeText("token")),
+		History:     parameters.takeHistory(),
 		Backward:    parameters.takeBackward(),
 		Limit:       parameters.takeLimit(),
 		Stale:       parameters.takeStale(),
 		MinPosition: api.Position(parameters.takeNumber("min_position", 0)),
 		Filter: api.Filter{
 			StreamPrefix: parameters.takeText("stream_prefix"),
+			Origins:      parameters.takeList("origin"),
 			Types:        parameters.takeList("type"),
 			Since:        parameters.takeTime("since"),
 			Until:        parameters.takeTime("until"),
 		},
 	}
-	selection.Generation, selection.After = parameters.takeAfter(selection.FoundingID)
 	if acceptsEventStream(request) {
 		return h.serveSubscription(writer, request, parameters, &replaySubscription{selection}, selection.Backward)
+	}
+	if acceptsMediaType(request, eventtable.ArrowMediaType) {
+		return h.serveArrow(writer, request, parameters, selection)
 	}
 	selection.Wait = parameters.takeBool("wait")
 	page, err := callRead(request.Context(), parameters, h.backend.ReadEvents, selection)
 	if err != nil {
 		return err
 	}
-	return writePage(request.Context(), writer, page.Events, struct {
-		Cursor     any               `json:"cursor"`
-		End        bool              `json:"end"`
-		Generation api.Generation    `json:"generation,omitempty"`
-		FoundingID api.FoundingID    `json:"founding_id"`
-		Mirror     *api.MirrorStatus `json:"mirror,omitempty"`
-	}{formatPageCursor(page), page.End, page.Generation, page.FoundingID, page.Mirror})
+	return writePage(writer, request, page.Events, struct {
+		Cursor api.Cursor `json:"cursor"`
+		Token  api.Token  `json:"token,omitempty"`
+		End    bool       `json:"end"`
+		pageHistory
+		Mirror *api.MirrorStatus `json:"mirror,omitempty"`
+	}{page.Cursor, page.Token, page.End, newPageHistory(page.History), page.Mirror})
 }
 
 // chargeReads charges the pages that handle reads to the node's read budget.
 func chargeReads(handle handlerFunc) handlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		localAddress, _ := request.Context().Value(http.LocalAddrContextKey).(net.Addr)
-		ctx, endCall := readbudget.StartCall(request.Context(), localAddress)
+		ctx, endCall := budget.StartCall(request.Context(), localAddress)
 		defer endCall()
 		return handle(writer, request.WithContext(ctx))
 	}
@@ -102,17 +108,17 @@ func chargeReads(handle handlerFunc) handlerFunc {
 // encodePage clears events and returns their text, which counts against the read budget until release is called.
 func encodePage(ctx context.Context, events []api.Event, encode event.EncodeFunc) (_ event.PendingPage, release func()) {
 	text := event.StartEncoding(events, encode, true)
-	return text, readbudget.HoldEncodedPage(ctx, text.ByteCount)
+	return text, budget.HoldEncodedPage(ctx, text.ByteCount)
 }
 
 // writePage answers with an object that has "events" and the fields of summary.
-func writePage(ctx context.Context, writer http.ResponseWriter, events []api.Event, summary any) error {
+func writePage(writer http.ResponseWriter, request *http.Request, events []api.Event, summary any) error {
 	encodedSummary, err := json.Marshal(summary)
 	if err != nil {
 		return err
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	text, release := encodePage(ctx, events, func(buffer []byte, event *api.Event) []byte {
+	text, release := encodePage(request.Context(), events, func(buffer []byte, event *api.Event) []byte {
 		if event != &events[0] {
 			buffer = append(buffer, ',')
 		}
@@ -120,9 +126,22 @@ func writePage(ctx context.Context, writer http.ResponseWriter, events []api.Eve
 	})
 	defer release()
 	// A write fails only if the client is gone.
-	_, _ = deadlineWriter{writer}.Write([]byte(`{"events":[`))
-	_ = text.WriteAndRelease(deadlineWriter{writer})
-	_, _ = deadlineWriter{writer}.Write(append(append([]byte("],"), encodedSummary[1:]...), '\n'))
+	writeText := func(output io.Writer) {
+		_, _ = output.Write([]byte(`{"events":[`))
+		_ = text.WriteAndRelease(output)
+		_, _ = output.Write(append(append([]byte("],"), encodedSummary[1:]...), '\n'))
+	}
+	var encoding contentEncoding
+	if text.ByteCount >= minCompressedBytes {
+		encoding = negotiateEncoding(writer, request)
+	}
+	if encoding == "" {
+		writeText(deadlineWriter{writer})
+		return nil
+	}
+	body := encoding.compressAndRecycle(fillBuffer(text.ByteCount, writeText))
+	defer bufferpool.Put(body)
+	writeBody(writer, http.StatusOK, "application/json", *body)
 	return nil
 }
 

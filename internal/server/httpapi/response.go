@@ -35,6 +35,8 @@ var httpStatuses = map[api.Code]int{
 	api.CodeUnknownRealm:         http.StatusNotFound,
 	api.CodeWrongExpectedVersion: http.StatusConflict,
 	api.CodeEventIDConflict:      http.StatusConflict,
+	api.CodeEventIDExpired:       http.StatusConflict,
+	api.CodeEventsDeleted:        http.StatusGone,
 	api.CodeStreamSealed:         http.StatusConflict,
 	api.CodeFailedPrecondition:   http.StatusConflict,
 	api.CodeOverloaded:           http.StatusTooManyRequests,
@@ -52,6 +54,11 @@ type errorBody struct {
 // discards the unread body, because many clients read no answer until they have sent all of it.
 func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
 	apiError := api.AsError(err, api.CodeInternal)
+	if api.IsTransient(apiError) && acceptsEventStream(request) {
+		// An EventSource reconnects after a stream that ends, but never after a status other than 200.
+		newEventStream(writer).sendError(apiError)
+		return
+	}
 	hasUnreadBody := request.Body != http.NoBody
 	if hasUnreadBody {
 		writer.Header().Set("Connection", "close")

@@ -2,22 +2,12 @@ package httpapi
 
 import (
 	"context"
-	"mime"
 	"net/http"
-	"strings"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
-
-func acceptsEventStream(request *http.Request) bool {
-	for item := range strings.SplitSeq(strings.Join(request.Header.Values("Accept"), ","), ",") {
-		if mediaType, _, _ := mime.ParseMediaType(item); mediaType == "text/event-stream" {
-			return request.Method == http.MethodGet
-		}
-	}
-	return false
-}
 
 // selectProbeLimit returns 1, or an invalid limit so that the read refuses it.
 func selectProbeLimit(limit int) int {
@@ -30,7 +20,7 @@ func selectProbeLimit(limit int) int {
 // subscription has the steps that differ between a stream and a replay.
 type subscription interface {
 	// resumeAfter moves the start behind the event of id.
-	resumeAfter(ctx context.Context, store api.Store, id lastEventID) error
+	resumeAfter(id lastEventID)
 	// probeStart reads at most one event, and reports whether the start is past a seal.
 	probeStart(ctx context.Context, store api.Store) (hasEnded bool, err error)
 	sendEvents(ctx context.Context, store api.Store, writer http.ResponseWriter)
@@ -39,8 +29,8 @@ type subscription interface {
 // serveSubscription reads once before it answers, so that a refusal has its HTTP status.
 func (h *handler) serveSubscription(writer http.ResponseWriter, request *http.Request, parameters *query, selection subscription, isBackward bool) error {
 	hasEnded, err := callRead(request.Context(), parameters, func(ctx context.Context, id lastEventID) (bool, error) {
-		if err := selection.resumeAfter(ctx, h.backend, id); err != nil {
-			return false, err
+		if id.isSet {
+			selection.resumeAfter(id)
 		}
 		return selection.probeStart(ctx, h.backend)
 	}, parseLastEventID(request, parameters, isBackward))
@@ -71,7 +61,10 @@ func (s *streamSubscription) probeStart(ctx context.Context, store api.Store) (b
 func (s *streamSubscription) sendEvents(ctx context.Context, store api.Store, writer http.ResponseWriter) {
 	s.Wait = true
 	sendPages(ctx, writer, service.ReadStreamPages(ctx, store, s.ReadStreamRequest),
-		func(page api.StreamPage) []api.Event { return page.Events }, appendStreamEventID)
+		func(page api.StreamPage) []api.Event { return page.Events },
+		func(buffer []byte, event *api.Event) []byte {
+			return appendEventID(buffer, uint64(event.Version), event.History)
+		})
 }
 
 type replaySubscription struct{ api.ReadEventsRequest }
@@ -85,6 +78,19 @@ func (s *replaySubscription) probeStart(ctx context.Context, store api.Store) (b
 
 func (s *replaySubscription) sendEvents(ctx context.Context, store api.Store, writer http.ResponseWriter) {
 	s.Wait = true
-	sendPages(ctx, writer, service.ReplayPages(ctx, store, s.ReadEventsRequest),
-		func(page api.EventPage) []api.Event { return page.Events }, appendReplayEventID)
+	var current api.EventPage
+	var token history.Token
+	extractEvents := func(page api.EventPage) []api.Event {
+		current = page
+		if s.Realm != "" {
+			token, _ = history.DecodeToken(page.Token) // The store has encoded it.
+		}
+		return page.Events
+	}
+	sendPages(ctx, writer, service.ReplayPages(ctx, store, s.ReadEventsRequest), extractEvents, func(buffer []byte, event *api.Event) []byte {
+		if s.Realm == "" {
+			return appendEventID(buffer, uint64(event.Cursor), current.History)
+		}
+		return appendFilteredToken(appendEventID(buffer, uint64(event.Cursor), event.History), event, &current, token)
+	})
 }

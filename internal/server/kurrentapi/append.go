@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"strings"
 
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/shared"
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/streams"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/budget"
 )
 
 // Keys and values of an event's system metadata.
@@ -24,6 +26,8 @@ const (
 	linkEventType     = "$>"
 )
 
+var errMissingOptions = api.Errorf(api.CodeInvalidArgument, "the first message of an append must have options with an expected revision")
+
 func (s streamsServer) Append(call streams.Streams_AppendServer) error {
 	request, err := s.receiveAppend(call)
 	if err != nil {
@@ -34,7 +38,7 @@ func (s streamsServer) Append(call streams.Streams_AppendServer) error {
 	case "":
 		return call.SendAndClose(s.toSuccess(call.Context(), results[0]))
 	case api.CodeWrongExpectedVersion:
-		return call.SendAndClose(toConflict(request.ExpectedVersion, api.AsError(err, api.CodeInternal).CurrentVersion))
+		return call.SendAndClose(toConflict(request.ExpectedVersion, findCurrentVersion(err)))
 	default:
 		return convertError(call, err)
 	}
@@ -49,31 +53,66 @@ func (s streamsServer) receiveAppend(call streams.Streams_AppendServer) (request
 		return request, err
 	}
 	request.Stream = s.names.parseName(string(first.GetOptions().GetStreamIdentifier().GetStreamName()))
-	if hasMarker(request.Stream, systemMarker) {
-		return request, newSystemStreamError(request.Stream)
-	}
-	request.Events, err = receiveEvents(call)
-	return request, err
-}
-
-func receiveEvents(call streams.Streams_AppendServer) (events []api.NewEvent, _ error) {
-	for byteCount := 0; byteCount <= api.MaxAppendBytes && len(events) <= api.MaxAppendEvents; {
+	for builder := (appendBuilder{request: request}); ; {
 		message, err := call.Recv()
 		if errors.Is(err, io.EOF) {
-			return events, nil
-		} else if err != nil {
-			return nil, err
+			return builder.request, s.validateAppend(builder.request)
 		}
-		event, err := fromProposedMessage(message.GetProposedMessage())
+		if err == nil {
+			err = builder.addEvent(message.GetProposedMessage())
+		}
 		if err != nil {
-			return nil, err
+			return request, err
 		}
-		events, byteCount = append(events, event), byteCount+len(event.Data)+len(event.Metadata)
 	}
-	return nil, api.Errorf(api.CodeTooLarge, "the append exceeds the limit of %d events or %d bytes", api.MaxAppendEvents, api.MaxAppendBytes)
 }
 
-func fromProposedMessage(message *streams.AppendReq_ProposedMessage) (api.NewEvent, error) {
+// validateAppend has the rules that the protocol adds to those of the store.
+func (s streamsServer) validateAppend(request api.StreamAppend) error {
+	described, isMetadata := strings.CutSuffix(request.Stream, api.MetadataStreamSuffix)
+	if isReservedStream(request.Stream) || isMetadata && isSystemStream(described) {
+		return s.names.newReservedStreamError(request.Stream)
+	}
+	if !isMetadata {
+		return nil
+	}
+	for _, event := range request.Events {
+		if err := validateMetadata(event.Data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// proposedMessage is an event of Append or of BatchAppend.
+type proposedMessage interface {
+	GetId() *shared.UUID
+	GetMetadata() map[string]string
+	GetCustomMetadata() []byte
+	GetData() []byte
+}
+
+// appendBuilder collects the events of an append that arrives in several messages.
+type appendBuilder struct {
+	request                   api.StreamAppend
+	payloadBytes, memoryBytes int
+}
+
+func (b *appendBuilder) addEvent(message proposedMessage) error {
+	event, err := fromProposedMessage(message)
+	if err != nil {
+		return err
+	}
+	b.request.Events = append(b.request.Events, event)
+	b.payloadBytes += len(event.Data) + len(event.Metadata)
+	b.memoryBytes += budget.CountEventBytes([]api.Event{{NewEvent: event}})
+	if b.payloadBytes > api.MaxAppendBytes || len(b.request.Events) > api.MaxAppendEvents {
+		return api.Errorf(api.CodeTooLarge, "the append exceeds the limit of %d events or %d bytes", api.MaxAppendEvents, api.MaxAppendBytes)
+	}
+	return nil
+}
+
+func fromProposedMessage(message proposedMessage) (api.NewEvent, error) {
 	event := api.NewEvent{
 		ID: fromUUID(message.GetId()), Type: message.GetMetadata()[typeKey],
 		Data: message.GetData(), Metadata: message.GetCustomMetadata(),
@@ -97,7 +136,7 @@ func fromExpectedRevision(options *streams.AppendReq_Options) (api.Version, erro
 	case *streams.AppendReq_Options_Revision:
 		return fromRevision(expected.Revision), nil
 	default:
-		return 0, api.Errorf(api.CodeInvalidArgument, "the first message of an append must have options with an expected revision")
+		return 0, errMissingOptions
 	}
 }
 
@@ -106,7 +145,17 @@ func fromRevision(revision uint64) api.Version {
 	return api.Version(min(revision, uint64(api.StreamEnd-1)))
 }
 
-// toSuccess omits the position of a forwarded append that is not yet in the local merged order.
+// findPosition finds none for a forwarded append that is not yet in the local merged order.
+// It returns no error, because the append has committed.
+func (s streamsServer) findPosition(ctx context.Context, result api.AppendResult) (position uint64, isMerged bool) {
+	last := []api.Event{{Position: result.Position}}
+	base, err := s.readPositionBase(ctx)
+	if err == nil {
+		err = s.backend.AssignCursors(ctx, result.Stream, last)
+	}
+	return base.toPosition(last[0].Cursor), err == nil && last[0].Cursor > 0
+}
+
 func (s streamsServer) toSuccess(ctx context.Context, result api.AppendResult) *streams.AppendResp {
 	success := &streams.AppendResp_Success{
 		CurrentRevisionOption: &streams.AppendResp_Success_CurrentRevision{CurrentRevision: uint64(result.LastVersion)},
@@ -115,25 +164,26 @@ func (s streamsServer) toSuccess(ctx context.Context, result api.AppendResult) *
 	if result.LastVersion == api.NoStream {
 		success.CurrentRevisionOption = &streams.AppendResp_Success_NoStream{NoStream: &shared.Empty{}}
 	}
-	last := []api.Event{{Position: result.Position}}
-	// The append has committed, so an error here must not fail it.
-	if base, err := s.readPositionBase(ctx); err == nil && s.backend.AssignCursors(ctx, result.Stream, last) == nil && last[0].Cursor > 0 {
-		position := base.toPosition(last[0].Cursor)
+	if position, isMerged := s.findPosition(ctx, result); isMerged {
 		success.PositionOption = &streams.AppendResp_Success_Position{Position: &streams.AppendResp_Position{CommitPosition: position, PreparePosition: position}}
 	}
 	return &streams.AppendResp{Result: &streams.AppendResp_Success_{Success: success}}
 }
 
-// toConflict reports the largest revision if current is nil, which it is for a client without a read grant.
-func toConflict(expected api.Version, current *api.Version) *streams.AppendResp {
-	conflict := &streams.AppendResp_WrongExpectedVersion{}
-	switch {
-	case current == nil:
-		conflict.CurrentRevisionOption = &streams.AppendResp_WrongExpectedVersion_CurrentRevision{CurrentRevision: math.MaxInt64}
-	case *current == api.NoStream:
+// findCurrentVersion returns the largest revision if conflict has none, as for a client without a read grant.
+func findCurrentVersion(conflict error) api.Version {
+	if current := api.AsError(conflict, api.CodeInternal).CurrentVersion; current != nil {
+		return *current
+	}
+	return math.MaxInt64
+}
+
+func toConflict(expected, current api.Version) *streams.AppendResp {
+	conflict := &streams.AppendResp_WrongExpectedVersion{
+		CurrentRevisionOption: &streams.AppendResp_WrongExpectedVersion_CurrentRevision{CurrentRevision: uint64(current)},
+	}
+	if current == api.NoStream {
 		conflict.CurrentRevisionOption = &streams.AppendResp_WrongExpectedVersion_CurrentNoStream{CurrentNoStream: &shared.Empty{}}
-	default:
-		conflict.CurrentRevisionOption = &streams.AppendResp_WrongExpectedVersion_CurrentRevision{CurrentRevision: uint64(*current)}
 	}
 	switch expected {
 	case api.NoStream:

@@ -11,8 +11,8 @@ import (
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/shared"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/server/service"
-	"github.com/kolvana/realmlog/internal/wire"
 )
 
 // protocolVersion is the KurrentDB release from which clients infer the protocol's features.
@@ -32,6 +32,7 @@ func (featuresServer) GetSupportedMethods(context.Context, *shared.Empty) (*serv
 		{ServiceName: "event_store.client.gossip.gossip", MethodName: "read"},
 		{ServiceName: "event_store.client.streams.streams", MethodName: "read"},
 		{ServiceName: "event_store.client.streams.streams", MethodName: "append"},
+		{ServiceName: "event_store.client.streams.streams", MethodName: "batchappend"},
 	}}, nil
 }
 
@@ -40,8 +41,7 @@ type gossipServer struct {
 	backend service.Backend
 }
 
-// Read reports every member as alive, because a follower cannot tell. A client
-// repeats its discovery if the member that it selects does not answer.
+// Read reports a member as alive if it is serving. The answering node always is alive, so that a client has a member to select.
 func (s gossipServer) Read(ctx context.Context, _ *shared.Empty) (*gossip.ClusterInfo, error) {
 	status, err := s.backend.BriefStatus(ctx)
 	cluster := &gossip.ClusterInfo{}
@@ -51,12 +51,12 @@ func (s gossipServer) Read(ctx context.Context, _ *shared.Empty) (*gossip.Cluste
 			cluster.Members = append(cluster.Members, &gossip.MemberInfo{
 				InstanceId: &shared.UUID{Value: &shared.UUID_String_{String_: toUUID(status.Realm + "/" + member.Name).String()}},
 				TimeStamp:  toTicks(time.Now()),
-				State:      selectMemberState(status, member), IsAlive: true,
+				State:      selectMemberState(status, member), IsAlive: member.Serving || member.Name == status.Node,
 				HttpEndPoint: &gossip.EndPoint{Address: host, Port: uint32(port)},
 			})
 		}
 	}
-	return cluster, wire.ToStatusError(err)
+	return cluster, protoconv.ToStatusError(err)
 }
 
 func selectMemberState(status api.Status, member api.Member) gossip.MemberInfo_VNodeState {

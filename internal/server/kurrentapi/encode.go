@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"strconv"
 
+	"github.com/google/uuid"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kolvana/realmlog/api"
@@ -14,6 +15,7 @@ const (
 	responseEventField = 1
 
 	readEventRecordField   = 1
+	readEventLinkField     = 2
 	readEventPositionField = 3
 
 	recordIDField             = 1
@@ -39,28 +41,62 @@ const (
 // responseOverheadBytes estimates the size of a response apart from its event's names and payloads.
 const responseOverheadBytes = 144
 
+// linkOverheadBytes is the same for a link, whose metadata and version it includes.
+const linkOverheadBytes = responseOverheadBytes + 80
+
 // eventEncoder writes the ReadResp of an event. The generated code needs
 // reflection, a map and a dozen allocations for each.
 type eventEncoder struct {
 	names         namespace
 	base          positionBase
 	usesStringIDs bool
-	header        []byte
+	// If linkStream is set, a response has a link in that stream, and the event itself only if resolvesLinks is true.
+	linkStream    string
+	resolvesLinks bool
+	header, link  []byte
 }
 
 func (e *eventEncoder) appendResponse(buffer []byte, event *api.Event) []byte {
-	e.header = e.appendHeader(e.header[:0], event)
+	name := e.names.formatName(event.Stream)
+	if e.linkStream != "" {
+		link := e.newLink(event, name)
+		if e.resolvesLinks {
+			e.link = appendPayloads(e.appendHeader(e.link[:0], link, e.linkStream), link)
+		} else {
+			event, name = link, e.linkStream
+		}
+	}
+	e.header = e.appendHeader(e.header[:0], event, name)
 	recordBytes := len(e.header) + countFieldBytes(len(event.Metadata)) + countFieldBytes(len(event.Data))
-	buffer = startField(buffer, responseEventField, countFieldBytes(recordBytes)+1+protowire.SizeVarint(e.base.toPosition(event.Cursor)))
+	contentBytes := countFieldBytes(recordBytes) + 1 + protowire.SizeVarint(e.base.toPosition(event.Cursor))
+	if len(e.link) == 0 {
+		buffer = startField(buffer, responseEventField, contentBytes)
+	} else {
+		buffer = appendText(startField(buffer, responseEventField, contentBytes+countFieldBytes(len(e.link))), readEventLinkField, e.link)
+	}
 	buffer = append(startField(buffer, readEventRecordField, recordBytes), e.header...)
-	buffer = appendText(appendText(buffer, recordMetadataField, event.Metadata), recordDataField, event.Data)
-	return appendNumber(buffer, readEventPositionField, e.base.toPosition(event.Cursor))
+	return appendNumber(appendPayloads(buffer, event), readEventPositionField, e.base.toPosition(event.Cursor))
 }
 
-// appendHeader appends the fields of a RecordedEvent that precede its payloads.
-func (e *eventEncoder) appendHeader(buffer []byte, event *api.Event) []byte {
+// newLink returns the event of linkStream that refers to target, whose stream the client knows as targetName.
+func (e *eventEncoder) newLink(target *api.Event, targetName string) *api.Event {
+	targetID, reference := toUUID(target.ID), strconv.FormatInt(int64(target.Version), 10)+"@"+targetName
+	return &api.Event{
+		NewEvent: api.NewEvent{
+			ID: uuid.NewSHA1(targetID, []byte(reference+e.linkStream)).String(), Type: linkEventType, Binary: true,
+			Data: []byte(reference), Metadata: []byte(`{"$causedBy":"` + targetID.String() + `"}`),
+		},
+		Version: api.Version(e.base.toPosition(target.Cursor)), Cursor: target.Cursor, Time: target.Time,
+	}
+}
+
+func appendPayloads(buffer []byte, event *api.Event) []byte {
+	return appendText(appendText(buffer, recordMetadataField, event.Metadata), recordDataField, event.Data)
+}
+
+// appendHeader appends the fields of a RecordedEvent in the stream name that precede its payloads.
+func (e *eventEncoder) appendHeader(buffer []byte, event *api.Event, name string) []byte {
 	buffer = e.appendID(buffer, event.ID)
-	name := e.names.formatName(event.Stream)
 	buffer = appendText(startField(buffer, recordStreamField, countFieldBytes(len(name))), streamNameField, name)
 	buffer = appendNumber(buffer, recordRevisionField, uint64(event.Version))
 	buffer = appendNumber(appendNumber(buffer, recordPrepareField, e.base.toPosition(event.Cursor)), recordCommitField, e.base.toPosition(event.Cursor))

@@ -2,7 +2,7 @@ package kurrentapi
 
 import (
 	"cmp"
-	"regexp"
+	"context"
 	"slices"
 	"strings"
 
@@ -25,7 +25,7 @@ type eventFilter struct {
 	names              namespace
 	isByType           bool
 	prefixes           []string
-	pattern            *regexp.Regexp
+	matchPattern       patternMatcher
 	checkpointInterval api.Cursor
 }
 
@@ -45,38 +45,38 @@ func parseFilter(options *streams.ReadReq_Options_FilterOptions, names namespace
 	case len(pattern) > maxPatternBytes || len(filter.prefixes) > maxPrefixCount:
 		return filter, api.Errorf(api.CodeInvalidArgument, "a filter is limited to %d prefixes or a regular expression of %d bytes", maxPrefixCount, maxPatternBytes)
 	case pattern != "":
-		if filter.pattern, err = regexp.Compile(pattern); err != nil {
-			return filter, api.Errorf(api.CodeInvalidArgument, "filter %q must have RE2 syntax: %v", pattern, err)
-		}
+		filter.matchPattern, err = compilePattern(pattern)
 	}
-	return filter, nil
+	return filter, err
 }
 
-func (f *eventFilter) isSet() bool { return f.pattern != nil || len(f.prefixes) > 0 }
+func (f *eventFilter) isSet() bool { return f.matchPattern != nil || len(f.prefixes) > 0 }
 
-func (f *eventFilter) excludesEvent(event api.Event) bool {
-	if !f.isSet() {
-		return false
-	}
-	text := formatType(&event)
+// matchEvent requires isSet.
+func (f *eventFilter) matchEvent(ctx context.Context, event *api.Event) (bool, error) {
+	text := formatType(event)
 	if !f.isByType {
 		text = f.names.formatName(event.Stream)
 	}
-	if f.pattern != nil {
-		return !f.pattern.MatchString(text)
+	if f.matchPattern != nil {
+		return f.matchPattern(ctx, text)
 	}
-	return !slices.ContainsFunc(f.prefixes, func(prefix string) bool {
+	return slices.ContainsFunc(f.prefixes, func(prefix string) bool {
 		// A prefix with a realm also applies if that is the connected realm.
 		if stream, isQualified := strings.CutPrefix(prefix, realmMarker); isQualified && !f.isByType && strings.Contains(stream, "/") {
-			return strings.HasPrefix(event.Stream, stream)
+			return strings.HasPrefix(event.Stream, stream) && !isMetadataStream(event.Stream)
 		}
 		return strings.HasPrefix(text, prefix)
-	})
+	}), nil
 }
 
 // findStreamPrefix returns a prefix of every selected REALM/NAME, with which the store skips unrelated history.
 func (f *eventFilter) findStreamPrefix() string {
-	if f.isByType || len(f.prefixes) == 0 || slices.Contains(f.prefixes, "") {
+	// The name of a metadata stream starts differently in the store.
+	canMatchMetadata := func(prefix string) bool {
+		return strings.HasPrefix(metadataMarker, prefix) || strings.HasPrefix(prefix, metadataMarker)
+	}
+	if f.isByType || len(f.prefixes) == 0 || slices.ContainsFunc(f.prefixes, canMatchMetadata) {
 		return ""
 	}
 	common := f.names.parseName(f.prefixes[0])

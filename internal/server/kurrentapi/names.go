@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 const (
@@ -18,9 +19,9 @@ const (
 	realmMarker = "@"
 	// systemMarker starts the names of system streams and the types of system events.
 	systemMarker = "$"
-	// metadataMarker starts the name of the stream that has another stream's retention and access settings.
+	// metadataMarker starts the name of the stream that has another stream's metadata.
 	metadataMarker = "$$"
-	// realmStreamName is the only system stream that exists.
+	// realmStreamName is the only reserved stream that can be read.
 	realmStreamName = "$realm"
 )
 
@@ -29,6 +30,9 @@ type namespace string
 
 // parseName returns the REALM/NAME stream for a name in the protocol.
 func (n namespace) parseName(name string) string {
+	if described, isMetadata := strings.CutPrefix(name, metadataMarker); isMetadata {
+		name = described + api.MetadataStreamSuffix
+	}
 	if stream, isQualified := strings.CutPrefix(name, realmMarker); isQualified {
 		return stream
 	}
@@ -37,19 +41,34 @@ func (n namespace) parseName(name string) string {
 
 // formatName is the inverse of parseName.
 func (n namespace) formatName(stream string) string {
-	if realm, name := api.SplitStream(stream); realm == string(n) && !strings.HasPrefix(name, realmMarker) {
-		return name
+	described, isMetadata := strings.CutSuffix(stream, api.MetadataStreamSuffix)
+	realm, name := api.SplitStream(described)
+	if realm != string(n) || strings.HasPrefix(name, realmMarker) {
+		name = realmMarker + described
 	}
-	return realmMarker + stream
+	if isMetadata {
+		return metadataMarker + name
+	}
+	return name
 }
 
-func hasMarker(stream, marker string) bool {
+// isReservedStream reports whether only the store can append to stream.
+func isReservedStream(stream string) bool {
 	_, name := api.SplitStream(stream)
-	return strings.HasPrefix(name, marker)
+	return strings.HasPrefix(name, systemMarker)
 }
 
-func newSystemStreamError(stream string) error {
-	return status.Errorf(codes.Unimplemented, "stream %.255q is reserved: realmlog has no stream metadata, retention or projections", stream)
+// buildNamePrefix starts the NAME of every build stream.
+var buildNamePrefix = strings.TrimPrefix(model.StreamPrefix(""), "/")
+
+// isSystemStream reports whether the events of stream are system events.
+func isSystemStream(stream string) bool {
+	_, name := api.SplitStream(stream)
+	return strings.HasPrefix(name, systemMarker) || strings.HasPrefix(name, buildNamePrefix) || isMetadataStream(name)
+}
+
+func (n namespace) newReservedStreamError(stream string) error {
+	return status.Errorf(codes.Unimplemented, "stream %.255q is reserved: realmlog only serves reads of $ce- and $et- streams, and the metadata of application streams", n.formatName(stream))
 }
 
 // fromUUID returns the event ID for id, which is empty if id is not set.

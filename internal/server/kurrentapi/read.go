@@ -3,6 +3,7 @@ package kurrentapi
 import (
 	"context"
 	"math"
+	"strings"
 
 	"github.com/google/uuid"
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/streams"
@@ -10,10 +11,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/bufferpool"
+	"github.com/kolvana/realmlog/internal/base/bufferpool"
+	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/readbudget"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 // readCall is one read or subscription.
@@ -23,6 +24,8 @@ type readCall struct {
 	call    streams.Streams_ReadServer
 	options *streams.ReadReq_Options
 	base    positionBase
+	// linkStream is the name of the $ce- or $et- stream that is read, or empty.
+	linkStream string
 
 	isSubscription, isBackward bool
 	// remainingCount is how many more events the client has requested.
@@ -70,7 +73,7 @@ func (r *readCall) sendEvents(page []api.Event) error {
 	r.remainingCount -= count
 	data, ends := r.encodeEvents(page[:count])
 	clear(page)
-	responses := wire.NewTrackedBuffers(event.Chunks{data}, readbudget.HoldEncodedPage(r.ctx, cap(*data)))
+	responses := protoconv.NewTrackedBuffers(event.Chunks{data}, budget.HoldEncodedPage(r.ctx, cap(*data)))
 	defer responses.Free()
 	start := 0
 	for _, end := range ends {
@@ -87,10 +90,16 @@ func (r *readCall) encodeEvents(events []api.Event) (data *[]byte, ends []int) {
 	byteCount := 0
 	for index := range events {
 		byteCount += responseOverheadBytes + event.CountBytes(&events[index])
+		if r.linkStream != "" {
+			byteCount += linkOverheadBytes + len(r.linkStream) + len(events[index].Stream)
+		}
 	}
 	data, ends = bufferpool.Get(byteCount), make([]int, len(events))
 	*data = (*data)[:0]
-	encoder := eventEncoder{names: r.names, base: r.base, usesStringIDs: r.options.GetUuidOption().GetString_() != nil}
+	encoder := eventEncoder{
+		names: r.names, base: r.base, usesStringIDs: r.options.GetUuidOption().GetString_() != nil,
+		linkStream: r.linkStream, resolvesLinks: r.options.GetResolveLinks(),
+	}
 	for index := range events {
 		*data = encoder.appendResponse(*data, &events[index])
 		ends[index] = len(*data)
@@ -100,7 +109,7 @@ func (r *readCall) encodeEvents(events []api.Event) (data *[]byte, ends []int) {
 
 // formatType marks the events of a system stream, which is how clients recognize and exclude them.
 func formatType(event *api.Event) string {
-	if hasMarker(event.Stream, systemMarker) {
+	if isSystemStream(event.Stream) && !strings.HasPrefix(event.Type, systemMarker) {
 		return systemMarker + event.Type
 	}
 	return event.Type

@@ -1,8 +1,8 @@
 package kurrentapi
 
 import (
+	"context"
 	"math"
-	"slices"
 
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/streams"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -11,10 +11,13 @@ import (
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
-// allReader serves $all, which is the merged order.
+// allReader serves the merged order: all of it for $all, or the part in a projection.
 type allReader struct {
 	*readCall
-	filter eventFilter
+	// matchEvent, unless it is nil, selects among the events that request.Filter matches.
+	matchEvent func(context.Context, *api.Event) (bool, error)
+	// checkpointInterval is 0 if no checkpoints are sent.
+	checkpointInterval api.Cursor
 	// request.After advances with each page.
 	request        api.ReadEventsRequest
 	lastCheckpoint api.Cursor
@@ -28,10 +31,12 @@ func (r *readCall) serveAll() error {
 	start := r.options.GetAll().GetPosition().GetCommitPosition()
 	// Some clients represent the end as position -1.
 	startsAtEnd := r.options.GetAll().GetEnd() != nil || start >= math.MaxInt64
-	all := &allReader{readCall: r, filter: filter, request: api.ReadEventsRequest{
+	all := &allReader{readCall: r, checkpointInterval: filter.checkpointInterval, request: api.ReadEventsRequest{
 		After: r.base.toCursor(start), Backward: r.isBackward, Filter: api.Filter{StreamPrefix: filter.findStreamPrefix()},
 	}}
-	if !filter.isSet() {
+	if filter.isSet() {
+		all.matchEvent = filter.matchEvent
+	} else {
 		all.request.Limit = r.selectPageLimit()
 	}
 	if r.isSubscription {
@@ -79,12 +84,19 @@ func (a *allReader) serveSubscription(startsAtEnd bool) error {
 	if err := a.sendPages(); err != nil {
 		return err
 	}
-	position := &streams.ReadResp_Position{CommitPosition: a.base.toPosition(a.request.After), PreparePosition: a.base.toPosition(a.request.After)}
-	if err := a.sendCaughtUp(&streams.ReadResp_CaughtUp{Position: position}); err != nil {
+	if err := a.sendCaughtUp(a.newCaughtUp()); err != nil {
 		return err
 	}
 	a.request.Wait = true
 	return a.sendPages()
+}
+
+func (a *allReader) newCaughtUp() *streams.ReadResp_CaughtUp {
+	position := a.base.toPosition(a.request.After)
+	if a.linkStream != "" {
+		return &streams.ReadResp_CaughtUp{StreamRevision: new(int64(position))}
+	}
+	return &streams.ReadResp_CaughtUp{Position: &streams.ReadResp_Position{CommitPosition: position, PreparePosition: position}}
 }
 
 // findEnd returns a cursor after which the client cannot yet read any event.
@@ -99,7 +111,7 @@ func (a *allReader) findEnd() (api.Cursor, error) {
 func (a *allReader) sendPages() error {
 	for page, err := range service.ReplayPages(a.ctx, a.backend, a.request) {
 		if err == nil {
-			err = a.sendEvents(slices.DeleteFunc(page.Events, a.filter.excludesEvent))
+			err = a.sendMatchingEvents(page.Events)
 		}
 		if err != nil || a.remainingCount == 0 {
 			return err
@@ -112,11 +124,31 @@ func (a *allReader) sendPages() error {
 	return nil
 }
 
+func (a *allReader) sendMatchingEvents(page []api.Event) error {
+	if a.matchEvent == nil {
+		return a.sendEvents(page)
+	}
+	matching := page[:0]
+	for index := range page {
+		isMatch, err := a.matchEvent(a.ctx, &page[index])
+		if err != nil {
+			return err
+		}
+		if isMatch {
+			matching = append(matching, page[index])
+		}
+	}
+	clear(page[len(matching):])
+	return a.sendEvents(matching)
+}
+
 func (a *allReader) sendCheckpointIfDue() error {
-	if !a.isSubscription || !a.filter.isSet() || a.request.After-a.lastCheckpoint < a.filter.checkpointInterval {
+	if !a.isSubscription || a.checkpointInterval == 0 || a.request.After-a.lastCheckpoint < a.checkpointInterval {
 		return nil
 	}
-	a.lastCheckpoint = a.request.After
-	checkpoint := &streams.ReadResp_Checkpoint{CommitPosition: a.base.toPosition(a.lastCheckpoint), PreparePosition: a.base.toPosition(a.lastCheckpoint), Timestamp: timestamppb.Now()}
+	// The remainder counts toward the next checkpoint, so that long pages do not lower the rate.
+	a.lastCheckpoint = a.request.After - (a.request.After-a.lastCheckpoint)%a.checkpointInterval
+	position := a.base.toPosition(a.request.After)
+	checkpoint := &streams.ReadResp_Checkpoint{CommitPosition: position, PreparePosition: position, Timestamp: timestamppb.Now()}
 	return a.call.Send(&streams.ReadResp{Content: &streams.ReadResp_Checkpoint_{Checkpoint: checkpoint}})
 }

@@ -1,6 +1,8 @@
 package kurrentapi
 
 import (
+	"slices"
+
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/streams"
 
 	"github.com/kolvana/realmlog/api"
@@ -9,59 +11,81 @@ import (
 
 func (r *readCall) serveStream() error {
 	selection := r.options.GetStream()
-	request := api.ReadStreamRequest{
-		Stream: r.names.parseName(string(selection.GetStreamIdentifier().GetStreamName())),
-		From:   new(fromRevision(selection.GetRevision())), Backward: r.isBackward, Limit: r.selectPageLimit(),
+	name := string(selection.GetStreamIdentifier().GetStreamName())
+	if filter, isProjection := r.names.parseProjection(name); isProjection {
+		return r.serveProjection(name, filter)
 	}
-	// "Not found" is true of a stream's metadata, but would hide that a projection does not run.
-	if _, name := api.SplitStream(request.Stream); hasMarker(request.Stream, systemMarker) && !hasMarker(request.Stream, metadataMarker) && name != realmStreamName {
-		return newSystemStreamError(request.Stream)
+	request := api.ReadStreamRequest{
+		Stream: r.names.parseName(name), From: new(fromRevision(selection.GetRevision())), Backward: r.isBackward, Limit: r.selectPageLimit(),
+	}
+	if _, name := api.SplitStream(request.Stream); isReservedStream(request.Stream) && !isMetadataStream(request.Stream) && name != realmStreamName {
+		return r.names.newReservedStreamError(request.Stream)
+	}
+	firstVisible, err := r.findFirstVisible(&request)
+	if err != nil {
+		return err
 	}
 	if r.isSubscription {
-		return r.subscribeToStream(request)
+		return r.subscribeToStream(request, firstVisible)
 	}
 	if selection.GetEnd() != nil {
 		request.From = new(api.StreamEnd)
 	}
-	err := r.sendStream(&request)
+	err = r.sendStream(&request, firstVisible)
 	if api.CodeOf(err) == api.CodeNotFound {
-		notFound := &streams.ReadResp_StreamNotFound{StreamIdentifier: selection.GetStreamIdentifier()}
-		return r.call.Send(&streams.ReadResp{Content: &streams.ReadResp_StreamNotFound_{StreamNotFound: notFound}})
+		return r.sendNotFound()
 	}
 	return err
 }
 
-// sendStream advances request past the pages that it sends.
-func (r *readCall) sendStream(request *api.ReadStreamRequest) error {
+func (r *readCall) sendNotFound() error {
+	notFound := &streams.ReadResp_StreamNotFound{StreamIdentifier: r.options.GetStream().GetStreamIdentifier()}
+	return r.call.Send(&streams.ReadResp{Content: &streams.ReadResp_StreamNotFound_{StreamNotFound: notFound}})
+}
+
+// sendStream omits the versions below firstVisible, and advances request past the pages that it reads.
+func (r *readCall) sendStream(request *api.ReadStreamRequest, firstVisible api.Version) error {
+	if !r.isBackward && request.ResolveFrom() < firstVisible {
+		request.From, request.History = &firstVisible, api.CurrentHistory
+	}
 	for page, err := range service.ReadStreamPages(r.ctx, r.backend, *request) {
 		if err != nil {
 			return err
 		}
-		if request.Advance(page); len(page.Events) > 0 {
-			err = r.backend.AssignCursors(r.ctx, request.Stream, page.Events)
+		request.Advance(page)
+		visible := slices.DeleteFunc(page.Events, func(event api.Event) bool { return event.Version < firstVisible })
+		if len(visible) > 0 {
+			err = r.backend.AssignCursors(r.ctx, request.Stream, visible)
 		}
 		if err == nil {
-			err = r.sendEvents(page.Events)
+			err = r.sendEvents(visible)
 		}
-		if err != nil || r.remainingCount == 0 {
+		if err != nil || r.remainingCount == 0 || len(visible) < len(page.Events) {
 			return err
 		}
 	}
 	return nil
 }
 
-// subscribeToStream finds the end before it confirms, so that no event appended after the confirmation is skipped.
-func (r *readCall) subscribeToStream(request api.ReadStreamRequest) error {
-	_, isResumed := r.options.GetStream().GetRevisionOption().(*streams.ReadReq_Options_StreamOptions_Revision)
-	end, err := r.backend.ReadStream(r.ctx, api.ReadStreamRequest{Stream: request.Stream, From: new(api.StreamEnd), FoundingID: new(api.CurrentFounding)})
+// readStreamEnd returns a page without events, whose LastVersion is api.NoStream if stream does not exist.
+func (r *readCall) readStreamEnd(stream string, isStale bool) (api.StreamPage, error) {
+	end, err := r.backend.ReadStream(r.ctx, api.ReadStreamRequest{Stream: stream, From: new(api.StreamEnd), History: api.CurrentHistory, Stale: isStale})
 	if api.CodeOf(err) == api.CodeNotFound {
-		end.LastVersion = api.NoStream
-	} else if err != nil {
+		end.LastVersion, err = api.NoStream, nil
+	}
+	return end, err
+}
+
+// subscribeToStream finds the end before it confirms, so that no event appended after the confirmation is skipped.
+func (r *readCall) subscribeToStream(request api.ReadStreamRequest, firstVisible api.Version) error {
+	_, isResumed := r.options.GetStream().GetRevisionOption().(*streams.ReadReq_Options_StreamOptions_Revision)
+	end, err := r.readStreamEnd(request.Stream, false)
+	if err != nil {
 		return err
 	}
 	switch realm, _ := api.SplitStream(request.Stream); {
 	case r.options.GetStream().GetEnd() != nil:
-		request.From, request.Generation = new(end.LastVersion+1), &end.Generation
+		request.From, request.History = new(end.LastVersion+1), end.History
 	case isResumed && request.ResolveFrom() > end.LastVersion && realm == string(r.names):
 		return api.Errorf(api.CodeFailedPrecondition, "stream %q has no revision %d: the realm may have been restored or founded again; subscribe again from the start", request.Stream, request.ResolveFrom())
 	case isResumed:
@@ -70,11 +94,11 @@ func (r *readCall) subscribeToStream(request api.ReadStreamRequest) error {
 	if err := r.sendConfirmation(); err != nil {
 		return err
 	}
-	return r.followStream(request)
+	return r.followStream(request, firstVisible)
 }
 
-func (r *readCall) followStream(request api.ReadStreamRequest) error {
-	if err := r.sendStream(&request); err != nil && api.CodeOf(err) != api.CodeNotFound {
+func (r *readCall) followStream(request api.ReadStreamRequest, firstVisible api.Version) error {
+	if err := r.sendStream(&request, firstVisible); err != nil && api.CodeOf(err) != api.CodeNotFound {
 		return err
 	}
 	caughtUp := &streams.ReadResp_CaughtUp{}
@@ -85,7 +109,7 @@ func (r *readCall) followStream(request api.ReadStreamRequest) error {
 		return err
 	}
 	request.Wait = true
-	if err := r.sendStream(&request); err != nil {
+	if err := r.sendStream(&request, firstVisible); err != nil {
 		return err
 	}
 	// The stream is sealed. A client would treat the end of the call as a failure and subscribe again.

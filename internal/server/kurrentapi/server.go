@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/server/service"
-	"github.com/kolvana/realmlog/internal/wire"
 )
 
 // Register adds the protocol's services for a node of realm to server.
@@ -48,18 +48,24 @@ func (streamsServer) Tombstone(context.Context, *streams.TombstoneReq) (*streams
 // convertError returns the status of a call that ended with err, and sets the
 // trailer by which clients classify it.
 func convertError(stream grpc.ServerStream, err error) error {
-	if _, isStatus := status.FromError(err); isStatus {
-		return err
-	}
-	apiError := api.AsError(err, api.CodeUnavailable)
-	switch apiError.Code {
+	switch api.CodeOf(err) {
 	case api.CodePermissionDenied:
 		stream.SetTrailer(metadata.Pairs("exception", "access-denied"))
 	case api.CodeTooLarge:
 		stream.SetTrailer(metadata.Pairs("exception", "maximum-append-size-exceeded", "maximum-append-size", strconv.Itoa(api.MaxAppendBytes)))
-	case api.CodeUnknownRealm:
+	}
+	return convertStatus(err)
+}
+
+// convertStatus returns nil or a gRPC status error.
+func convertStatus(err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	apiError := api.AsError(err, api.CodeUnavailable)
+	if apiError.Code == api.CodeUnknownRealm {
 		// Clients interpret NotFound as a stream without events.
 		return status.Error(codes.FailedPrecondition, apiError.Error())
 	}
-	return wire.ToStatusError(apiError)
+	return protoconv.ToStatusError(apiError)
 }

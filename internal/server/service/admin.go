@@ -26,6 +26,10 @@ func (s *Service) AddMember(ctx context.Context, member api.Member) error {
 	if err != nil {
 		return err
 	}
+	if err := s.config.Store.CheckMemberFormat(ctx, member); err != nil {
+		return err
+	}
+	member.Reachable, member.Serving = false, false
 	return classifyWriteError(s.config.Consensus.AddLearner(ctx, member))
 }
 

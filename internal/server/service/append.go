@@ -7,13 +7,6 @@ import (
 	"github.com/kolvana/realmlog/internal/event"
 )
 
-const (
-	// maxForwardBytes bounds the memory of the appends that are being forwarded.
-	maxForwardBytes = 128 << 20
-	// forwardOverheadBytes accounts for the goroutine of a forwarded append.
-	forwardOverheadBytes = 8 << 10
-)
-
 // Append implements api.Store.
 func (s *Service) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
 	if err := ctx.Err(); err != nil {
@@ -24,7 +17,7 @@ func (s *Service) Append(ctx context.Context, appends ...api.StreamAppend) ([]ap
 		err     error
 	}
 	outcomes := make(chan outcome, 1)
-	s.AppendAsync(ctx, []event.AppendRequest{{Appends: appends}}, func(_ uint64, results []api.AppendResult, err error) {
+	s.AppendAsync(ctx, []event.AppendRequest{{Appends: appends, Caller: ctx}}, func(_ uint64, results []api.AppendResult, err error) {
 		outcomes <- outcome{results, err}
 	})
 	select {
@@ -66,13 +59,11 @@ func (s *Service) startForward(ctx context.Context, appends []api.StreamAppend, 
 	if err != nil {
 		return api.AsError(err, api.CodeInternal)
 	}
-	weight := int64(len(encoded) + forwardOverheadBytes)
-	if !s.forwardBudget.TryAcquire(weight) {
-		return api.Errorf(api.CodeOverloaded, "appends that are being forwarded to other realms use the limit of %d bytes", maxForwardBytes)
+	for index := range deepCopy {
+		deepCopy[index].ExpectedHistory = appends[index].ExpectedHistory // The encoding omits it.
 	}
 	go func() {
 		results, err := s.config.Shipper.Forward(ctx, deepCopy)
-		s.forwardBudget.Release(weight)
 		done(results, classifyWriteError(err))
 	}()
 	return nil

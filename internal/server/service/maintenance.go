@@ -2,18 +2,25 @@ package service
 
 import (
 	"context"
+	"io"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/shipping"
+	"github.com/kolvana/realmlog/internal/store"
 )
 
-// NewMaintenance returns the api.Maintenance of a node, given that of its store.
-func NewMaintenance(store api.Maintenance, shipper Shipper) api.Maintenance {
-	return maintenance{Maintenance: store, shipper: shipper}
+// NewMaintenance returns the api.Maintenance of a node.
+func NewMaintenance(local *store.Store, shipper *shipping.Shipper) api.Maintenance {
+	return maintenance{Store: local, shipper: shipper}
 }
 
 type maintenance struct {
-	api.Maintenance
-	shipper Shipper
+	*store.Store
+	shipper *shipping.Shipper
+}
+
+func (m maintenance) Restore(ctx context.Context, request api.RestoreRequest, input io.Reader) (api.Incarnation, error) {
+	return m.Store.Restore(ctx, request, input, m.shipper.SearchCopies)
 }
 
 // FenceMirror refuses to cut off a realm that is evidently still running.
@@ -24,5 +31,5 @@ func (m maintenance) FenceMirror(ctx context.Context, request api.FenceRequest) 
 				"realm %q is connected, so it is still running; a fence would refuse all its further events. Stop its nodes first", request.Realm)
 		}
 	}
-	return m.Maintenance.FenceMirror(ctx, request)
+	return m.Store.FenceMirror(ctx, request)
 }

@@ -4,12 +4,10 @@ package service
 
 import (
 	"context"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/replay"
 )
 
 // Backend is what the APIs serve. Service implements it, and a decorator can
@@ -18,6 +16,7 @@ import (
 type Backend interface {
 	api.Store
 	api.Admin
+	replay.Source
 	// AppendAsync starts appends without blocking and calls done exactly once for each,
 	// possibly before it returns. It may overwrite the items of requests. Neither it nor
 	// an outcome that it reports later refers to their memory.
@@ -32,6 +31,7 @@ type Backend interface {
 
 // Store is the local realm's store. It validates requests itself.
 type Store interface {
+	replay.Source
 	AppendAll(requests []event.AppendRequest, done event.OutcomeHandler)
 	ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error)
 	ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error)
@@ -40,6 +40,7 @@ type Store interface {
 	ReadRealmID(ctx context.Context) (string, error)
 	Status() api.Status
 	Init(ctx context.Context) error
+	CheckMemberFormat(ctx context.Context, member api.Member) error
 }
 
 // Consensus extends the local realm.
@@ -53,6 +54,9 @@ type Shipper interface {
 	Mirror(realm string) (api.MirrorStatus, bool)
 	Mirrors() []api.MirrorStatus
 	Links() []api.LinkStatus
+	Placement() *api.PlacementStatus
+	// SetReachability fills in Reachable and Serving.
+	SetReachability(members []api.Member)
 	RemoveMember(ctx context.Context, name string) error
 }
 
@@ -64,27 +68,22 @@ type Config struct {
 	Release   string
 }
 
-// maxConcurrentReads bounds the reads in progress, including waiting subscribers.
-const maxConcurrentReads = 16_384
-
 // Service is the in-process Backend of a node.
 type Service struct {
-	config        Config
-	realm         string
-	forwardBudget *semaphore.Weighted
-	readCount     atomic.Int64
+	config Config
+	realm  string
 }
 
 var _ Backend = (*Service)(nil)
 
 // New returns a Service over the components in config.
 func New(config Config) *Service {
-	return &Service{config: config, realm: config.Store.Status().Realm, forwardBudget: semaphore.NewWeighted(maxForwardBytes)}
+	return &Service{config: config, realm: config.Store.Status().Realm}
 }
 
 // ReadStream implements api.Store.
 func (s *Service) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
-	page, err := admitRead(ctx, s, s.config.Store.ReadStream, request)
+	page, err := classifyRead(ctx, s.config.Store.ReadStream, request)
 	if err == nil {
 		realm, _ := api.SplitStream(request.Stream)
 		page.Mirror = s.describeMirror(realm)
@@ -94,7 +93,7 @@ func (s *Service) ReadStream(ctx context.Context, request api.ReadStreamRequest)
 
 // ReadEvents implements api.Store.
 func (s *Service) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
-	page, err := admitRead(ctx, s, s.config.Store.ReadEvents, request)
+	page, err := classifyRead(ctx, s.config.Store.ReadEvents, request)
 	if err == nil {
 		page.Mirror = s.describeMirror(request.Realm)
 	}
@@ -103,7 +102,7 @@ func (s *Service) ReadEvents(ctx context.Context, request api.ReadEventsRequest)
 
 // ListStreams implements api.Store.
 func (s *Service) ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error) {
-	list, err := admitRead(ctx, s, s.config.Store.ListStreams, request)
+	list, err := classifyRead(ctx, s.config.Store.ListStreams, request)
 	list.Streams = ensureNonNil(list.Streams)
 	return list, err
 }
@@ -118,11 +117,8 @@ func (s *Service) ReadRealmID(ctx context.Context) (string, error) {
 	return s.config.Store.ReadRealmID(ctx)
 }
 
-func admitRead[Request, Page any](ctx context.Context, s *Service, read func(context.Context, Request) (Page, error), request Request) (page Page, err error) {
-	defer s.readCount.Add(-1)
-	if s.readCount.Add(1) > maxConcurrentReads {
-		return page, api.Errorf(api.CodeOverloaded, "this node already serves %d reads and subscriptions", maxConcurrentReads)
-	}
+// classifyRead calls read, and gives its error a code.
+func classifyRead[Request, Page any](ctx context.Context, read func(context.Context, Request) (Page, error), request Request) (page Page, err error) {
 	if page, err = read(ctx, request); err == nil {
 		return page, nil
 	}
@@ -147,6 +143,7 @@ func (s *Service) describeMirror(realm string) *api.MirrorStatus {
 func (s *Service) BriefStatus(context.Context) (api.Status, error) {
 	status := s.config.Store.Status()
 	status.Release, status.Members = s.config.Release, ensureNonNil(status.Members)
+	s.config.Shipper.SetReachability(status.Members)
 	return status, nil
 }
 
@@ -154,6 +151,7 @@ func (s *Service) BriefStatus(context.Context) (api.Status, error) {
 func (s *Service) Status(ctx context.Context) (api.Status, error) {
 	status, err := s.BriefStatus(ctx)
 	status.Mirrors, status.Links = ensureNonNil(s.config.Shipper.Mirrors()), ensureNonNil(s.config.Shipper.Links())
+	status.Placement = s.config.Shipper.Placement()
 	return status, err
 }
 

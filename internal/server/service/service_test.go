@@ -72,16 +72,6 @@ func TestForwardedAppendIsCopiedAndItsUnclassifiedErrorIsUnknown(t *testing.T) {
 	require.Equal(t, api.CodeOutcomeUnknown, api.CodeOf(<-outcomes))
 }
 
-func TestForwardingBeyondItsMemoryLimitIsRefused(t *testing.T) {
-	backend := service.New(service.Config{Store: isolatedStore{}, Shipper: failingShipper{}})
-	appends, outcomes := newAppend("hq/a", make([]byte, api.MaxEventBytes)), make(chan error, 128)
-	for range cap(outcomes) {
-		backend.AppendAsync(t.Context(), []event.AppendRequest{{Appends: appends}}, func(_ uint64, _ []api.AppendResult, err error) { outcomes <- err })
-	}
-	require.Len(t, outcomes, 1)
-	require.Equal(t, api.CodeOverloaded, api.CodeOf(<-outcomes))
-}
-
 func TestCanceledAppendIsUnknownOnlyIfItWasStarted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backend := service.New(service.Config{Store: isolatedStore{}})

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/readbudget"
+	"github.com/kolvana/realmlog/internal/budget"
 )
 
 const (
@@ -35,7 +35,7 @@ func runSubscription[Request, Page any](ctx context.Context, store api.Store, re
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		reader := &subscription{Store: store, cancel: cancel}
-		readbudget.MarkSubscription(ctx)
+		budget.MarkSubscription(ctx)
 		open(ctx, reader, request)(yield)
 	}
 }

@@ -10,11 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
 const (
+	// protocolVersion covers only the exchange of greetings, in which the ends negotiate everything else.
 	protocolVersion  = 1
 	handshakeTimeout = 10 * time.Second
 	bytesPerMbit     = 125_000
@@ -28,6 +30,8 @@ var channels = [plan.ConnectionCount]transport.Channel{"link-control", "link-bul
 // losers of a race between a site's nodes never start a transfer.
 type greeting struct {
 	Version int `json:"version"`
+	// Formats ends at the version that the sender's realm has committed, because its other nodes handle what the link carries.
+	Formats format.Range `json:"formats,omitzero"`
 	// Refusal says why the accepting node takes no links.
 	Refusal string `json:"refusal,omitempty"`
 	Serial  uint64 `json:"serial,omitempty"`
@@ -56,22 +60,45 @@ func readGreeting(reader io.Reader) (message greeting, err error) {
 // Attempt is a pair of connections that may become a Link. Call Establish or Close on it.
 type Attempt struct {
 	conns [plan.ConnectionCount]*transport.Conn
+	negotiation
 }
 
-// Dial opens both connections to address at the same time.
-func Dial(ctx context.Context, network transport.Network, address string, expected transport.Identity) (*Attempt, error) {
-	attempt := &Attempt{}
+// negotiation is the outcome of the greetings.
+type negotiation struct {
+	// Format is the highest version that both realms had committed when the link was opened.
+	Format format.Version
+	// Offered is what this end offered.
+	Offered format.Range
+}
+
+func newNegotiation(realmFormat format.Version) negotiation {
+	return negotiation{Offered: format.Range{Min: format.Oldest, Max: realmFormat}}
+}
+
+// receiveGreeting reads the other end's greeting and sets Format.
+func (n *negotiation) receiveGreeting(reader io.Reader) (greeting, error) {
+	message, err := readGreeting(reader)
+	if err == nil {
+		n.Format, err = n.Offered.Negotiate(message.Formats)
+	}
+	return message, err
+}
+
+// Dial opens both connections to address at the same time. The parameter realmFormat is the local realm's format version.
+func Dial(ctx context.Context, network transport.Network, address string, expected transport.Identity, realmFormat format.Version) (*Attempt, error) {
+	attempt := &Attempt{negotiation: newNegotiation(realmFormat)}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	for index, channel := range channels {
 		group.Go(func() error {
 			conn, err := network.Dial(ctx, address, expected, channel)
-			if attempt.conns[index] = conn; err != nil || index != plan.ControlConnection {
+			attempt.conns[index] = conn
+			if err != nil || index != plan.ControlConnection {
 				return err
 			}
 			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			_, err = readGreeting(conn)
+			_, err = attempt.receiveGreeting(conn)
 			return err
 		})
 	}
@@ -97,16 +124,18 @@ func (a *Attempt) Close() {
 
 // Establish returns the link with the given serial, without I/O. The caller must Run it.
 func (a *Attempt) Establish(uplink *plan.Uplink, serial uint64) *Link {
-	link := newLink(a.conns, true, serial)
+	link := newLink(a.conns, a.negotiation, true, serial)
 	link.bytesPerSecond = uplink.UploadMbitPerSecond * bytesPerMbit
-	link.greeting = greeting{Serial: serial, Mirrors: uplink.Mirrors, DownloadMbitPerSecond: uplink.DownloadMbitPerSecond}
+	link.greeting = greeting{Formats: a.Offered, Serial: serial, Mirrors: uplink.Mirrors, DownloadMbitPerSecond: uplink.DownloadMbitPerSecond}
 	return link
 }
 
 // Acceptor pairs the incoming connections of links.
 type Acceptor struct {
-	// Admit returns the reason why this node takes no links at present, or nil.
-	Admit func() error
+	// Admit returns the reason why this node takes no link of realm at present, or nil.
+	Admit func(realm string) error
+	// RealmFormat returns the local realm's format version.
+	RealmFormat func() format.Version
 	// Serve must Run the link, and return only when it has ended.
 	Serve func(ctx context.Context, link *Link)
 
@@ -120,27 +149,30 @@ type pairKey struct {
 }
 
 type pendingConn struct {
-	conn     *transport.Conn
-	index    int
-	released chan struct{}
+	conn        *transport.Conn
+	index       int
+	released    chan struct{}
+	negotiation negotiation
 }
 
 // Register makes network accept links.
 func (a *Acceptor) Register(network transport.Network) {
 	for index, channel := range channels {
 		network.Handle(channel, func(ctx context.Context, conn *transport.Conn) {
-			if message, err := a.exchangeGreetings(conn, index); err == nil {
-				a.pairConn(ctx, &pendingConn{conn: conn, index: index, released: make(chan struct{})}, message)
+			arrived := &pendingConn{conn: conn, index: index, released: make(chan struct{}), negotiation: newNegotiation(a.RealmFormat())}
+			if message, err := a.exchangeGreetings(arrived); err == nil {
+				a.pairConn(ctx, arrived, message)
 			}
 		})
 	}
 }
 
-func (a *Acceptor) exchangeGreetings(conn *transport.Conn, index int) (greeting, error) {
+func (a *Acceptor) exchangeGreetings(arrived *pendingConn) (greeting, error) {
+	conn := arrived.conn
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
-	if index == plan.ControlConnection {
-		var reply greeting
-		refusal := a.Admit()
+	if arrived.index == plan.ControlConnection {
+		reply := greeting{Formats: arrived.negotiation.Offered}
+		refusal := a.Admit(conn.Remote.Realm)
 		if refusal != nil {
 			reply.Refusal = refusal.Error()
 		}
@@ -148,7 +180,7 @@ func (a *Acceptor) exchangeGreetings(conn *transport.Conn, index int) (greeting,
 			return greeting{}, err
 		}
 	}
-	message, err := readGreeting(conn)
+	message, err := arrived.negotiation.receiveGreeting(conn)
 	return message, errors.Join(err, conn.SetDeadline(time.Time{}))
 }
 
@@ -175,7 +207,12 @@ func (a *Acceptor) pairConn(ctx context.Context, arrived *pendingConn, message g
 	defer close(first.released)
 	var conns [plan.ConnectionCount]*transport.Conn
 	conns[first.index], conns[arrived.index] = first.conn, arrived.conn
-	link := newLink(conns, false, message.Serial)
+	// The dialing end has seen only the offer on the control connection.
+	control := first
+	if arrived.index == plan.ControlConnection {
+		control = arrived
+	}
+	link := newLink(conns, control.negotiation, false, message.Serial)
 	link.Mirrors, link.bytesPerSecond = message.Mirrors, message.DownloadMbitPerSecond*bytesPerMbit
 	a.Serve(ctx, link)
 }

@@ -3,6 +3,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,10 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/notify"
-	"github.com/kolvana/realmlog/internal/shipping/mux"
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/transport"
+	"github.com/kolvana/realmlog/internal/transport/mux"
 )
 
 const (
@@ -25,6 +28,10 @@ const (
 	drainTimeout = 3 * time.Second
 	// permanentStreamCount counts the advertisement streams, one in each direction.
 	permanentStreamCount = 2
+	// maxPendingDeletedReads calls of ReadDeleted may wait without a timeout. Their pages fit the smallest memory budget for reads.
+	maxPendingDeletedReads = 4
+	// deletedReadAdmissionTimeout is how long a further call waits to become one of those.
+	deletedReadAdmissionTimeout = 500 * time.Millisecond
 )
 
 const (
@@ -32,10 +39,13 @@ const (
 	kindForward
 	kindMove
 	kindTransfer
+	kindHealth
+	// kindDeleted needs format.V2.
+	kindDeleted
 )
 
 var (
-	errSilent = errors.New("no answer to keepalives")
+	errUnresponsive = errors.New("no answer to keepalives")
 	// ErrRetired ends a link on which Retire was called.
 	ErrRetired = errors.New("link was retired by this node")
 )
@@ -51,6 +61,8 @@ type Handler interface {
 	// ServeForward and ServeTransfer serve the other end's Forward and OpenTransfer.
 	ServeForward(ctx context.Context, link *Link, stream *mux.Stream)
 	ServeTransfer(ctx context.Context, link *Link, stream *mux.Stream)
+	// ServeDeleted serves the other end's ReadDeleted.
+	ServeDeleted(link *Link, stream *mux.Stream)
 }
 
 // Link is two connections that one realm dialed and both use alike. The control
@@ -60,7 +72,9 @@ type Link struct {
 	ID     plan.LinkID
 	Remote transport.Identity
 	// Mirrors are the third realms that the other end asked for. They are not yet authorized.
-	Mirrors []string
+	Mirrors  []string
+	OpenedAt time.Time
+	negotiation
 
 	conns          [plan.ConnectionCount]*transport.Conn
 	greeting       greeting
@@ -69,16 +83,22 @@ type Link struct {
 	control, bulk *mux.Session
 	advertisement atomic.Pointer[plan.Advertisement]
 	receivedAt    atomic.Pointer[time.Time]
+	health        atomic.Pointer[api.RealmHealth]
 	suspect       atomic.Bool
 	retire        func()
 	retired       chan struct{}
+	// deletedReadMutex is held from a request for deleted events until its response has arrived.
+	deletedReadMutex sync.Mutex
+	// deletedReadSlots has an item for each call that holds or awaits deletedReadMutex.
+	deletedReadSlots chan struct{}
 }
 
-func newLink(conns [plan.ConnectionCount]*transport.Conn, dialed bool, serial uint64) *Link {
+func newLink(conns [plan.ConnectionCount]*transport.Conn, negotiated negotiation, dialed bool, serial uint64) *Link {
 	remote := conns[plan.ControlConnection].Remote
-	link := &Link{ID: plan.LinkID{Realm: remote.Realm, Dialed: dialed, Serial: serial}, Remote: remote, conns: conns, retired: make(chan struct{})}
+	link := &Link{ID: plan.LinkID{Realm: remote.Realm, Dialed: dialed, Serial: serial}, Remote: remote, negotiation: negotiated, conns: conns, deletedReadSlots: make(chan struct{}, maxPendingDeletedReads), retired: make(chan struct{})}
 	link.retire = sync.OnceFunc(func() { close(link.retired) })
-	link.receivedAt.Store(new(time.Now()))
+	link.OpenedAt = time.Now()
+	link.receivedAt.Store(&link.OpenedAt)
 	return link
 }
 
@@ -86,8 +106,8 @@ func newLink(conns [plan.ConnectionCount]*transport.Conn, dialed bool, serial ui
 // Forward, OpenTransfer and RequestMove fail.
 func (l *Link) Advertisement() *plan.Advertisement { return l.advertisement.Load() }
 
-// Silence returns the time since the other end was last heard.
-func (l *Link) Silence() time.Duration { return time.Since(*l.receivedAt.Load()) }
+// IdleTime returns the time since the other end was last heard.
+func (l *Link) IdleTime() time.Duration { return time.Since(*l.receivedAt.Load()) }
 
 // IsSuspect reports whether the other end is late in answering.
 func (l *Link) IsSuspect() bool { return l.suspect.Load() }
@@ -120,6 +140,24 @@ func (l *Link) Forward(ctx context.Context, request []byte, maxResponseBytes int
 	return l.control.Call(ctx, kindForward, request, maxResponseBytes)
 }
 
+// ReadDeleted asks the other end about events of this realm that are deleted here.
+// Calls are serial, because a response has no credit window and the log transfers of both directions queue behind it.
+// The queue of calls is bounded, because each holds the memory of a page, even after its client has left.
+func (l *Link) ReadDeleted(ctx context.Context, request []byte, maxResponseBytes int) ([]byte, error) {
+	select {
+	case l.deletedReadSlots <- struct{}{}:
+		defer func() { <-l.deletedReadSlots }()
+	case <-time.After(deletedReadAdmissionTimeout):
+		return nil, fmt.Errorf("%w: %d earlier requests for deleted events are pending on the link", mux.ErrNotSent, maxPendingDeletedReads)
+	}
+	l.deletedReadMutex.Lock()
+	defer l.deletedReadMutex.Unlock()
+	if err := l.checkOpen(); err != nil {
+		return nil, err
+	}
+	return l.bulk.Call(ctx, kindDeleted, request, maxResponseBytes)
+}
+
 // OpenTransfer returns a stream to the other end's ServeTransfer.
 func (l *Link) OpenTransfer() (*mux.Stream, error) {
 	if err := l.checkOpen(); err != nil {
@@ -143,6 +181,7 @@ func (l *Link) RequestMove(node string) error {
 
 // Run serves the link until it fails, it is retired or ctx is done, and returns the cause.
 func (l *Link) Run(ctx context.Context, handler Handler) error {
+	l.selectCongestionControl()
 	greetingErr := l.sendGreetings()
 	l.control = mux.NewSession(l.conns[plan.ControlConnection], mux.Options{Dialed: l.ID.Dialed})
 	l.bulk = mux.NewSession(l.conns[plan.BulkConnection], mux.Options{Dialed: l.ID.Dialed, WindowBytes: bulkWindowBytes, BytesPerSecond: l.bytesPerSecond})
@@ -160,12 +199,14 @@ func (l *Link) Run(ctx context.Context, handler Handler) error {
 		fail(l.control.Serve(controlCtx, map[mux.Kind]mux.Handler{
 			kindAdvertisements: func(_ context.Context, stream *mux.Stream) { fail(l.receiveAdvertisements(stream, handler)) },
 			kindForward:        func(ctx context.Context, stream *mux.Stream) { handler.ServeForward(ctx, l, stream) },
+			kindHealth:         l.receiveHealth,
 			kindMove:           func(_ context.Context, stream *mux.Stream) { l.receiveMove(stream, handler) },
 		}))
 	})
 	running.Go(func() {
 		fail(l.bulk.Serve(activeCtx, map[mux.Kind]mux.Handler{
 			kindTransfer: func(ctx context.Context, stream *mux.Stream) { handler.ServeTransfer(ctx, l, stream) },
+			kindDeleted:  func(_ context.Context, stream *mux.Stream) { handler.ServeDeleted(l, stream) },
 		}))
 	})
 	advertisementDue := make(chan struct{}, 1)
@@ -174,7 +215,7 @@ func (l *Link) Run(ctx context.Context, handler Handler) error {
 	fail(l.monitor(activeCtx, advertisementDue, handler))
 	l.Retire()
 	handler.HandleChange(l)
-	if !errors.Is(context.Cause(activeCtx), errSilent) && !l.IsSuspect() {
+	if !errors.Is(context.Cause(activeCtx), errUnresponsive) && !l.IsSuspect() {
 		l.drainForwards(ctx)
 	}
 	return context.Cause(activeCtx)
@@ -215,17 +256,17 @@ func (l *Link) monitor(ctx context.Context, advertisementDue chan<- struct{}, ha
 			traffic[index].Sent, traffic[index].Received = session.Traffic()
 		}
 		now := time.Now()
-		verdict := liveness.Step(now, traffic, l.control.RoundTrip())
-		if verdict.Failed {
-			return errSilent
+		result := liveness.Step(now, traffic, l.control.RoundTrip())
+		if result.Failed {
+			return errUnresponsive
 		}
-		l.receivedAt.Store(new(now.Add(-liveness.Silence(now))))
+		l.receivedAt.Store(new(now.Add(-liveness.IdleTime(now))))
 		for index, session := range sessions {
-			if verdict.Ping[index] {
+			if result.Ping[index] {
 				session.Ping()
 			}
 		}
-		if l.suspect.Swap(verdict.Suspect) != verdict.Suspect {
+		if l.suspect.Swap(result.Suspect) != result.Suspect {
 			handler.HandleChange(l)
 		}
 		notify.Signal(advertisementDue)
@@ -235,8 +276,13 @@ func (l *Link) monitor(ctx context.Context, advertisementDue chan<- struct{}, ha
 func (l *Link) drainForwards(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
-	for !l.control.IsClosed() && notify.Sleep(ctx, plan.LivenessInterval+l.control.RoundTrip()) == nil && l.control.StreamCount() > permanentStreamCount {
-		continue
+	// The answer of a closed stream may still be queued, so one more interval follows the last.
+	for hasForwards := true; hasForwards && !l.control.IsClosed(); {
+		hasForwards = l.control.StreamCount() > permanentStreamCount
+		if notify.Sleep(ctx, plan.LivenessInterval+l.control.RoundTrip()) != nil {
+			return
+		}
+		hasForwards = hasForwards || l.control.StreamCount() > permanentStreamCount
 	}
 }
 
@@ -247,9 +293,15 @@ func (l *Link) sendAdvertisements(ctx context.Context, due <-chan struct{}, hand
 	}
 	defer stream.Close()
 	var sent []byte
+	var sentIncarnation string
 	for {
 		advertisement := handler.Advertise(l)
-		if message := advertisement.Encode(); !bytes.Equal(message, sent) {
+		if l.Format >= format.V2 && advertisement.Incarnation == sentIncarnation {
+			// It would be half of each message, of which a live link sends four per second.
+			advertisement.Incarnation = ""
+		}
+		sentIncarnation = cmp.Or(advertisement.Incarnation, sentIncarnation)
+		if message := advertisement.Encode(l.Format); !bytes.Equal(message, sent) {
 			if err := stream.WriteMessage(message); err != nil {
 				return err
 			}
@@ -272,6 +324,9 @@ func (l *Link) receiveAdvertisements(stream *mux.Stream, handler Handler) error 
 		advertisement, err := plan.DecodeAdvertisement(message)
 		if err != nil {
 			return fmt.Errorf("advertisement: %w", err)
+		}
+		if previous := l.Advertisement(); previous != nil {
+			advertisement.Incarnation = cmp.Or(advertisement.Incarnation, previous.Incarnation)
 		}
 		l.receivedAt.Store(new(time.Now()))
 		l.advertisement.Store(&advertisement)

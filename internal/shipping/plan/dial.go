@@ -65,8 +65,8 @@ func (v *View) NextSerial(realm string, now time.Time) uint64 {
 }
 
 // Dialer schedules one node's attempts to open one uplink, with jittered
-// backoff and rotating addresses. Attempts overlap: one that a silent link
-// swallows must not delay the attempt that follows the heal.
+// backoff and rotating addresses. Attempts overlap: one whose packets are
+// dropped must not delay the first attempt after the network has recovered.
 type Dialer struct {
 	addresses []string
 	random    *rand.Rand
@@ -93,7 +93,8 @@ func (d *Dialer) Step(now time.Time, needed bool) (address string, next time.Tim
 		d.delay = minDialDelay
 		d.due = now.Add(time.Duration(d.random.Int64N(int64(d.delay))))
 	}
-	if d.needed = needed; !needed {
+	d.needed = needed
+	if !needed {
 		return "", time.Time{}
 	}
 	if now.Before(d.due) {

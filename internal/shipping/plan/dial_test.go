@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
 )
 
 func TestNodesDialOnlyForABetterLink(t *testing.T) {
@@ -93,14 +95,30 @@ func TestEligibilityOutlastsAnElectionButNotIsolationOrAStalledApply(t *testing.
 	require.True(t, isEligibleAt(21, true))
 }
 
-func TestRebuildingNodeTakesLinksOnlyIfNoPeerIsWhole(t *testing.T) {
+func TestRebuildingNodeTakesLinksOnlyIfNoPeerIsCaughtUp(t *testing.T) {
 	var health Health
 	reports := makeReports(0, 5)
 	state := NodeState{Confirmed: true, HasLeader: true, Writable: true, Origins: []Origin{{Realm: "site", Watermark: makeMark(0, 5)}}}
-	for _, peerIsWhole := range []bool{true, false} {
-		reports[1].Whole = peerIsWhole
+	for _, isPeerCaughtUp := range []bool{true, false} {
+		reports[1].CaughtUp = isPeerCaughtUp
 		health.Update(startTime, state, reports[0], reports[1:])
-		require.False(t, reports[0].Whole)
-		require.Equal(t, !peerIsWhole, makeView(reports, 0).AcceptsLinks())
+		require.False(t, reports[0].CaughtUp)
+		require.Equal(t, !isPeerCaughtUp, makeView(reports, 0).AcceptsLinks())
+	}
+}
+
+// A node reports the next generation only once it has the archive of a resolved fork.
+func TestRebuildingNodeIsNotCaughtUpMerelyBecauseAForkWasResolved(t *testing.T) {
+	for _, sharedEnd := range []api.Position{0, 2} {
+		var health Health
+		reports := makeReports(0)
+		state := NodeState{Confirmed: true, HasLeader: true, Writable: true, Origins: []Origin{{Realm: "site", Watermark: makeMark(0, 5)}}}
+		health.Update(startTime, state, reports[0], nil)
+		state.Origins = []Origin{{Realm: "site", Generation: 1, Watermark: makeMark(0, sharedEnd)}}
+		health.Update(startTime, state, reports[0], nil)
+		require.False(t, reports[0].CaughtUp)
+		reports[0].Mirrors = []MirrorReport{{Origin: "site", Generation: 1, Durable: makeMark(0, sharedEnd), Verified: sharedEnd}}
+		health.Update(startTime, state, reports[0], nil)
+		require.True(t, reports[0].CaughtUp)
 	}
 }

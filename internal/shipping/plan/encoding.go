@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
-const formatVersion = 1
+// encoding encodes and decodes the messages of one format version, which is their first byte.
+type encoding struct{ version format.Version }
 
 // Gossip is one message from a node to its peers.
 type Gossip struct {
@@ -19,99 +21,115 @@ type Gossip struct {
 	Contacts ContactLists
 }
 
+// retiredGossipFields is the count of varints with which format.V1 paced a catch-up. With zeros, such a node paces itself.
+const retiredGossipFields = 5
+
 // Encode returns the wire form of g.
-func (g *Gossip) Encode() []byte {
-	buffer := append(make([]byte, 0, 256+64*len(g.Mirrors)), formatVersion)
-	buffer = appendNumbers(codec.AppendBytes(buffer, g.Node), g.BootEpoch, g.AppliedIndex)
-	buffer = appendFlags(buffer, g.HasQuorum, g.Whole, g.Eligible, g.Pacing.Saturated, g.Pacing.Congested)
-	buffer = appendNumbers(buffer, g.Pacing.TransferCount, g.Pacing.RealmRate, uint64(g.Pacing.CommitBaseline))
-	buffer = codec.AppendList(buffer, g.Removing, codec.AppendBytes)
-	buffer = codec.AppendList(buffer, g.Excluded, codec.AppendBytes)
-	buffer = codec.AppendList(buffer, g.Mirrors, appendMirror)
-	buffer = codec.AppendList(buffer, g.Links, appendLink)
-	return appendContactLists(buffer, &g.Contacts)
+func (g *Gossip) Encode(version format.Version) []byte {
+	e := encoding{version}
+	buffer := append(make([]byte, 0, 256+64*len(g.Mirrors)), byte(version))
+	buffer = appendNumbers(bincodec.AppendBytes(buffer, g.Node), g.BootEpoch, g.AppliedIndex)
+	buffer = appendFlags(buffer, g.HasQuorum, g.CaughtUp, g.Eligible)
+	buffer = append(buffer, make([]byte, retiredGossipFields)...)
+	buffer = bincodec.AppendList(buffer, g.AnnouncedChanges, bincodec.AppendBytes)
+	buffer = bincodec.AppendList(buffer, g.AdoptedChanges, bincodec.AppendBytes)
+	buffer = bincodec.AppendList(buffer, g.Mirrors, e.appendMirror)
+	buffer = bincodec.AppendList(buffer, g.Links, e.appendLink)
+	return e.appendFields(appendContactLists(buffer, &g.Contacts), g)
 }
 
 // DecodeGossip decodes what Gossip.Encode returned.
 func DecodeGossip(data []byte) (Gossip, error) {
-	return decodeMessage(data, func(reader *codec.Reader) Gossip {
-		return Gossip{
+	return decodeMessage(data, func(e encoding, reader *bincodec.Reader) Gossip {
+		gossip := Gossip{
 			Report: Report{
 				Node: reader.Text(), BootEpoch: reader.Uvarint(), AppliedIndex: reader.Uvarint(),
-				HasQuorum: reader.Bool(), Whole: reader.Bool(), Eligible: reader.Bool(),
-				Pacing: PacingReport{
-					Saturated: reader.Bool(), Congested: reader.Bool(), TransferCount: reader.Uvarint(),
-					RealmRate: reader.Uvarint(), CommitBaseline: time.Duration(reader.Uvarint()),
-				},
-				Removing: codec.ReadList(reader, (*codec.Reader).Text), Excluded: codec.ReadList(reader, (*codec.Reader).Text),
-				Mirrors: codec.ReadList(reader, readMirror), Links: codec.ReadList(reader, readLink),
+				HasQuorum: reader.Bool(), CaughtUp: reader.Bool(), Eligible: reader.Bool(),
 			},
-			Contacts: readContactLists(reader),
 		}
+		for range retiredGossipFields {
+			reader.Uvarint()
+		}
+		gossip.AnnouncedChanges, gossip.AdoptedChanges = bincodec.ReadList(reader, (*bincodec.Reader).Text), bincodec.ReadList(reader, (*bincodec.Reader).Text)
+		gossip.Mirrors, gossip.Links, gossip.Contacts = bincodec.ReadList(reader, e.readMirror), bincodec.ReadList(reader, e.readLink), readContactLists(reader)
+		e.readFields(reader, &gossip)
+		return gossip
 	})
 }
 
 // Encode returns the wire form of a.
-func (a *Advertisement) Encode() []byte {
-	buffer := codec.AppendBool([]byte{formatVersion}, a.HasQuorum)
-	buffer = binary.AppendUvarint(codec.AppendBytes(buffer, a.Incarnation), uint64(a.Confirmed))
-	return codec.AppendList(codec.AppendList(buffer, a.Offers, appendOffer), a.Contacts, appendContact)
+func (a *Advertisement) Encode(version format.Version) []byte {
+	e := encoding{version}
+	buffer := bincodec.AppendBool([]byte{byte(version)}, a.HasQuorum)
+	buffer = binary.AppendUvarint(bincodec.AppendBytes(buffer, a.Incarnation), uint64(a.Confirmed))
+	buffer = bincodec.AppendList(bincodec.AppendList(buffer, a.Offers, e.appendOffer), a.Contacts, appendContact)
+	return e.appendFields(buffer, a)
 }
 
 // DecodeAdvertisement decodes what Advertisement.Encode returned.
 func DecodeAdvertisement(data []byte) (Advertisement, error) {
-	return decodeMessage(data, func(reader *codec.Reader) Advertisement {
-		return Advertisement{
+	return decodeMessage(data, func(e encoding, reader *bincodec.Reader) Advertisement {
+		advertisement := Advertisement{
 			HasQuorum: reader.Bool(), Incarnation: reader.Text(), Confirmed: readPosition(reader),
-			Offers: codec.ReadList(reader, readOffer), Contacts: codec.ReadList(reader, readContact),
+			Offers: bincodec.ReadList(reader, e.readOffer), Contacts: bincodec.ReadList(reader, readContact),
 		}
+		e.readFields(reader, &advertisement)
+		return advertisement
 	})
 }
 
 // Encode returns the wire form of f.
-func (f *ForwardRequest) Encode() []byte {
-	buffer := codec.AppendList([]byte{formatVersion}, f.Path, codec.AppendBytes)
-	return event.EncodeAppends(appendLinkID(buffer, f.Link), f.Appends)
+func (f *ForwardRequest) Encode(version format.Version) []byte {
+	buffer := bincodec.AppendList([]byte{byte(version)}, f.Path, bincodec.AppendBytes)
+	buffer = encoding{version}.appendFields(appendLinkID(buffer, f.Link), f)
+	return event.EncodeAppends(buffer, f.Appends)
 }
 
 // DecodeForwardRequest decodes what ForwardRequest.Encode returned. The result aliases data.
 func DecodeForwardRequest(data []byte) (ForwardRequest, error) {
-	return decodeMessage(data, func(reader *codec.Reader) ForwardRequest {
-		request := ForwardRequest{Path: codec.ReadList(reader, (*codec.Reader).Text), Link: readLinkID(reader)}
-		var err error
-		if request.Appends, err = event.DecodeAppends(reader.Raw(reader.Len()), nil); err != nil {
+	return decodeMessage(data, func(e encoding, reader *bincodec.Reader) ForwardRequest {
+		request := ForwardRequest{Path: bincodec.ReadList(reader, (*bincodec.Reader).Text), Link: readLinkID(reader)}
+		e.readFields(reader, &request)
+		appends, err := event.DecodeAppends(reader.Raw(reader.Len()), nil)
+		if err != nil || request.Appends != nil && len(request.Appends) != len(appends) {
 			reader.Fail()
+			return request
 		}
+		for index, part := range request.Appends {
+			appends[index].ExpectedHistory = part.ExpectedHistory
+		}
+		request.Appends = appends
 		return request
 	})
 }
 
 // Encode returns the stored form of c.
-func (c *ContactLists) Encode() []byte { return appendContactLists([]byte{formatVersion}, c) }
+func (c *ContactLists) Encode() []byte { return appendContactLists([]byte{byte(format.V1)}, c) }
 
 // DecodeContactLists decodes what ContactLists.Encode returned.
 func DecodeContactLists(data []byte) (ContactLists, error) {
-	return decodeMessage(data, readContactLists)
+	return decodeMessage(data, func(_ encoding, reader *bincodec.Reader) ContactLists { return readContactLists(reader) })
 }
 
 func appendContactLists(buffer []byte, lists *ContactLists) []byte {
-	return codec.AppendList(codec.AppendList(buffer, lists.Origins, appendContact), lists.Links, appendContact)
+	return bincodec.AppendList(bincodec.AppendList(buffer, lists.Origins, appendContact), lists.Links, appendContact)
 }
 
-func readContactLists(reader *codec.Reader) ContactLists {
-	return ContactLists{Origins: codec.ReadList(reader, readContact), Links: codec.ReadList(reader, readContact)}
+func readContactLists(reader *bincodec.Reader) ContactLists {
+	return ContactLists{Origins: bincodec.ReadList(reader, readContact), Links: bincodec.ReadList(reader, readContact)}
 }
 
-func decodeMessage[T any](data []byte, readBody func(*codec.Reader) T) (message T, err error) {
-	reader := codec.NewReader(data)
-	if version := reader.Byte(); version > formatVersion {
-		return message, fmt.Errorf("%w: message version %d, supported %d", codec.ErrNewerFormat, version, formatVersion)
+func decodeMessage[T any](data []byte, readBody func(encoding, *bincodec.Reader) T) (message T, err error) {
+	reader := bincodec.NewReader(data)
+	version := format.Version(reader.Byte())
+	if version > format.Newest {
+		return message, fmt.Errorf("%w: message version %d, supported %d", bincodec.ErrNewerFormat, version, format.Newest)
 	}
-	message = readBody(reader)
+	message = readBody(encoding{version}, reader)
 	return message, reader.Finish()
 }
 
-func readPosition(reader *codec.Reader) api.Position { return api.Position(reader.Uvarint()) }
+func readPosition(reader *bincodec.Reader) api.Position { return api.Position(reader.Uvarint()) }
 
 func appendNumbers(buffer []byte, numbers ...uint64) []byte {
 	for _, number := range numbers {
@@ -122,57 +140,65 @@ func appendNumbers(buffer []byte, numbers ...uint64) []byte {
 
 func appendFlags(buffer []byte, flags ...bool) []byte {
 	for _, flag := range flags {
-		buffer = codec.AppendBool(buffer, flag)
+		buffer = bincodec.AppendBool(buffer, flag)
 	}
 	return buffer
 }
 
-func appendMirror(buffer []byte, mirror MirrorReport) []byte {
-	buffer = appendNumbers(codec.AppendBytes(buffer, mirror.Origin), mirror.Generation, uint64(mirror.End), uint64(mirror.Verified))
-	return appendFlags(event.AppendMark(buffer, mirror.Durable), mirror.Receiving, mirror.Damaged)
+func (e encoding) appendMirror(buffer []byte, mirror MirrorReport) []byte {
+	buffer = appendNumbers(bincodec.AppendBytes(buffer, mirror.Origin), mirror.Generation, uint64(mirror.End), uint64(mirror.Verified))
+	buffer = appendFlags(event.AppendMark(buffer, mirror.Durable), mirror.Receiving, mirror.Damaged)
+	return e.appendFields(buffer, &mirror)
 }
 
-func readMirror(reader *codec.Reader) MirrorReport {
-	return MirrorReport{
+func (e encoding) readMirror(reader *bincodec.Reader) MirrorReport {
+	mirror := MirrorReport{
 		Origin: reader.Text(), Generation: reader.Uvarint(), End: readPosition(reader), Verified: readPosition(reader),
 		Durable: event.ReadMark(reader), Receiving: reader.Bool(), Damaged: reader.Bool(),
 	}
+	e.readFields(reader, &mirror)
+	return mirror
 }
 
 func appendLinkID(buffer []byte, id LinkID) []byte {
-	return binary.AppendUvarint(codec.AppendBool(codec.AppendBytes(buffer, id.Realm), id.Dialed), id.Serial)
+	return binary.AppendUvarint(bincodec.AppendBool(bincodec.AppendBytes(buffer, id.Realm), id.Dialed), id.Serial)
 }
 
-func readLinkID(reader *codec.Reader) LinkID {
+func readLinkID(reader *bincodec.Reader) LinkID {
 	return LinkID{Realm: reader.Text(), Dialed: reader.Bool(), Serial: reader.Uvarint()}
 }
 
-func appendLink(buffer []byte, link LinkReport) []byte {
-	buffer = codec.AppendBytes(appendLinkID(buffer, link.LinkID), link.RemoteNode)
+func (e encoding) appendLink(buffer []byte, link LinkReport) []byte {
+	buffer = bincodec.AppendBytes(appendLinkID(buffer, link.LinkID), link.RemoteNode)
 	buffer = appendFlags(buffer, link.Open, link.Degraded, link.Suspect)
-	return codec.AppendList(buffer, link.Offers, appendOffer)
+	return e.appendFields(bincodec.AppendList(buffer, link.Offers, e.appendOffer), &link)
 }
 
-func readLink(reader *codec.Reader) LinkReport {
-	return LinkReport{
-		LinkID: readLinkID(reader), RemoteNode: reader.Text(),
-		Open: reader.Bool(), Degraded: reader.Bool(), Suspect: reader.Bool(), Offers: codec.ReadList(reader, readOffer),
+func (e encoding) readLink(reader *bincodec.Reader) LinkReport {
+	link := LinkReport{
+		LinkID: readLinkID(reader), RemoteNode: reader.Text(), Format: format.V1,
+		Open: reader.Bool(), Degraded: reader.Bool(), Suspect: reader.Bool(), Offers: bincodec.ReadList(reader, e.readOffer),
 	}
+	e.readFields(reader, &link)
+	return link
 }
 
-func appendOffer(buffer []byte, offer Offer) []byte {
-	return append(appendNumbers(codec.AppendBytes(buffer, offer.Origin), uint64(offer.End)), byte(offer.Distance))
+func (e encoding) appendOffer(buffer []byte, offer Offer) []byte {
+	buffer = append(appendNumbers(bincodec.AppendBytes(buffer, offer.Origin), uint64(offer.End)), byte(offer.Distance))
+	return e.appendFields(buffer, &offer)
 }
 
-func readOffer(reader *codec.Reader) Offer {
-	return Offer{Origin: reader.Text(), End: readPosition(reader), Distance: int(reader.Byte())}
+func (e encoding) readOffer(reader *bincodec.Reader) Offer {
+	offer := Offer{Origin: reader.Text(), End: readPosition(reader), Distance: int(reader.Byte())}
+	e.readFields(reader, &offer)
+	return offer
 }
 
 func appendContact(buffer []byte, contact Contact) []byte {
-	buffer = binary.AppendVarint(codec.AppendBytes(buffer, contact.Realm), contact.Time.UnixMilli())
+	buffer = binary.AppendVarint(bincodec.AppendBytes(buffer, contact.Realm), contact.Time.UnixMilli())
 	return appendNumbers(buffer, uint64(contact.End), uint64(contact.Confirmed))
 }
 
-func readContact(reader *codec.Reader) Contact {
+func readContact(reader *bincodec.Reader) Contact {
 	return Contact{Realm: reader.Text(), Time: time.UnixMilli(reader.Varint()).UTC(), End: readPosition(reader), Confirmed: readPosition(reader)}
 }

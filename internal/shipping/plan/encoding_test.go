@@ -1,12 +1,14 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 var (
@@ -14,38 +16,50 @@ var (
 	sampleOffers        = []Offer{{Origin: "site", End: 7, Distance: 2}}
 	sampleAdvertisement = Advertisement{HasQuorum: true, Incarnation: "i", Confirmed: 3, Offers: sampleOffers, Contacts: sampleContacts}
 	sampleGossip        = Gossip{Contacts: ContactLists{Origins: sampleContacts}, Report: Report{
-		Node: "a", BootEpoch: 1, AppliedIndex: 2, HasQuorum: true, Eligible: true, Pacing: PacingReport{TransferCount: 3, Congested: true, RealmRate: 1 << 30},
-		Removing: []string{"b"}, Excluded: []string{"c"},
+		Node: "a", BootEpoch: 1, AppliedIndex: 2, HasQuorum: true, Eligible: true,
+		AnnouncedChanges: []string{"b"}, AdoptedChanges: []string{"c"},
 		Mirrors: []MirrorReport{{Origin: "site", Generation: 3, End: 6, Durable: makeMark(1, 5), Verified: 4, Receiving: true}},
 		Links:   []LinkReport{{LinkID: LinkID{Realm: "hq", Dialed: true, Serial: 10}, Open: true, Suspect: true, Offers: sampleOffers}},
 	}}
 )
 
 func TestMessagesSurviveEncodingAndNewerOnesAreRefused(t *testing.T) {
-	gossip, err := DecodeGossip(sampleGossip.Encode())
-	require.NoError(t, err)
-	require.Equal(t, sampleGossip, gossip)
-	advertisement, err := DecodeAdvertisement(sampleAdvertisement.Encode())
-	require.NoError(t, err)
-	require.Equal(t, sampleAdvertisement, advertisement)
-	_, err = DecodeGossip([]byte{formatVersion + 1})
-	require.ErrorIs(t, err, codec.ErrNewerFormat)
+	for version := format.Oldest; version <= format.Newest; version++ {
+		expected := sampleGossip
+		expected.Links = slices.Clone(expected.Links)
+		expected.Links[0].Format = version
+		expectedAdvertisement := sampleAdvertisement
+		if version >= format.V2 {
+			expected.Pacing = PacingReport{UsedPercent: 30, AllowedPercent: 40}
+			link := &expected.Links[0]
+			link.History, link.Unverified, link.RejectsHistory, link.Offers = 1<<63, true, true, []Offer{{Origin: "site", Conflicts: true}}
+			expectedAdvertisement.MirrorEnd, expectedAdvertisement.IsMirrorFiltered, expectedAdvertisement.RejectsHistory = 4, true, true
+		}
+		gossip, err := DecodeGossip(expected.Encode(version))
+		require.NoError(t, err)
+		require.Equal(t, expected, gossip)
+		advertisement, err := DecodeAdvertisement(expectedAdvertisement.Encode(version))
+		require.NoError(t, err)
+		require.Equal(t, expectedAdvertisement, advertisement)
+	}
+	_, err := DecodeGossip([]byte{byte(format.Newest) + 1})
+	require.ErrorIs(t, err, bincodec.ErrNewerFormat)
 }
 
-func requireStableEncoding[T any](t *testing.T, data []byte, decode func([]byte) (T, error), encode func(*T) []byte) {
+func requireStableEncoding[T any](t *testing.T, data []byte, decode func([]byte) (T, error), encode func(*T, format.Version) []byte) {
 	if message, err := decode(data); err == nil {
-		again, err := decode(encode(&message))
+		again, err := decode(encode(&message, format.Newest))
 		require.NoError(t, err)
 		require.Equal(t, message, again)
 	}
 }
 
 func FuzzDecodeMessages(f *testing.F) {
-	f.Add(sampleGossip.Encode())
-	f.Add(sampleAdvertisement.Encode())
-	f.Add(makeRequest("site/x", "hq").Encode())
+	f.Add(sampleGossip.Encode(format.Newest))
+	f.Add(sampleAdvertisement.Encode(format.Newest))
+	f.Add(makeRequest("site/x", "hq").Encode(format.Newest))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		requireStableEncoding(t, data, DecodeContactLists, (*ContactLists).Encode)
+		requireStableEncoding(t, data, DecodeContactLists, func(lists *ContactLists, _ format.Version) []byte { return lists.Encode() })
 		requireStableEncoding(t, data, DecodeGossip, (*Gossip).Encode)
 		requireStableEncoding(t, data, DecodeAdvertisement, (*Advertisement).Encode)
 		requireStableEncoding(t, data, DecodeForwardRequest, (*ForwardRequest).Encode)

@@ -26,7 +26,7 @@ func makeReports(ends ...api.Position) []*Report {
 	reports := make([]*Report, len(ends))
 	for index, end := range ends {
 		reports[index] = &Report{
-			Node: voters[index], HasQuorum: true, Whole: true, Eligible: true,
+			Node: voters[index], HasQuorum: true, CaughtUp: true, Eligible: true,
 			Mirrors: []MirrorReport{{Origin: site.Realm, End: end, Durable: makeMark(0, end)}},
 		}
 	}

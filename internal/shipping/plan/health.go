@@ -3,6 +3,9 @@ package plan
 import (
 	"slices"
 	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 )
 
 const (
@@ -18,6 +21,7 @@ type NodeState struct {
 	// Writable is false while the node cannot write its mirrors.
 	Writable bool
 	Origins  []Origin
+	Members  []api.Member
 }
 
 // Health derives the flags of a node's Report. The zero value is that of a node at boot.
@@ -28,13 +32,13 @@ type Health struct {
 	// watermarks would not do: under load some mirror is always behind them.
 	bootOrigins []Origin
 	confirmed   bool
-	whole       bool
+	isCaughtUp  bool
 	// targetIndex is what a majority had applied at targetTime.
 	targetIndex uint64
 	targetTime  time.Time
 }
 
-// Update sets HasQuorum, Whole and Eligible in local, whose other fields must be filled in.
+// Update sets HasQuorum, CaughtUp, Eligible, IsFull and Unreachable in local, whose other fields must be filled in.
 func (h *Health) Update(now time.Time, state NodeState, local *Report, peers []*Report) {
 	if state.Confirmed && !h.confirmed {
 		h.confirmed, h.bootOrigins = true, state.Origins
@@ -43,14 +47,19 @@ func (h *Health) Update(now time.Time, state NodeState, local *Report, peers []*
 		h.leaderlessSince = now
 	}
 	h.hadLeader = state.HasLeader
-	h.whole = h.whole || h.confirmed && local.Holds(RetainCurrent(h.bootOrigins, state.Origins))
+	h.isCaughtUp = h.isCaughtUp || h.confirmed && local.Holds(AdoptGenerations(h.bootOrigins, state.Origins))
 	h.updateTarget(now, local, peers)
 
 	local.HasQuorum = state.Confirmed && (state.HasLeader || now.Sub(h.leaderlessSince) < leaderlessTimeout)
-	local.Whole = h.whole
-	// If no node is whole, only a link can supply what is missing.
-	peerIsWhole := slices.ContainsFunc(peers, func(peer *Report) bool { return peer.Whole })
-	local.Eligible = local.HasQuorum && state.Writable && (h.whole || !peerIsWhole) && now.Sub(h.targetTime) < applyTimeout
+	local.CaughtUp, local.IsFull = h.isCaughtUp, !state.Writable
+	for _, member := range state.Members {
+		if member.Name != local.Node && !slices.ContainsFunc(peers, func(peer *Report) bool { return peer.Node == member.Name }) {
+			local.Unreachable = append(local.Unreachable, member.Name)
+		}
+	}
+	// If no node has caught up, only a link can supply what is missing.
+	isPeerCaughtUp := slices.ContainsFunc(peers, func(peer *Report) bool { return peer.CaughtUp })
+	local.Eligible = local.HasQuorum && state.Writable && (h.isCaughtUp || !isPeerCaughtUp) && now.Sub(h.targetTime) < applyTimeout
 }
 
 func (h *Health) updateTarget(now time.Time, local *Report, peers []*Report) {
@@ -65,11 +74,19 @@ func (h *Health) updateTarget(now time.Time, local *Report, peers []*Report) {
 	h.targetIndex, h.targetTime = indexes[len(indexes)/2], now
 }
 
-// RetainCurrent returns the origins of snapshot whose generation is still that in current.
-func RetainCurrent(snapshot, current []Origin) []Origin {
-	generations := make(map[string]uint64, len(current))
+// AdoptGenerations returns snapshot with the origin from current wherever a fence or a resolved fork has started another
+// generation. Its watermark is the lower of the two. A node that holds it also has the archive of the earlier generation.
+func AdoptGenerations(snapshot, current []Origin) []Origin {
+	origins := make(map[string]Origin, len(current))
 	for _, origin := range current {
-		generations[origin.Realm] = origin.Generation
+		origins[origin.Realm] = origin
 	}
-	return slices.DeleteFunc(slices.Clone(snapshot), func(origin Origin) bool { return generations[origin.Realm] != origin.Generation })
+	adopted := slices.Clone(snapshot)
+	for index, earlier := range snapshot {
+		if later, exists := origins[earlier.Realm]; exists && later.Generation != earlier.Generation {
+			later.Watermark = event.Mark{Position: min(later.Watermark.Position, earlier.Watermark.Position)}
+			adopted[index] = later
+		}
+	}
+	return adopted
 }

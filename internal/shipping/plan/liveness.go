@@ -38,8 +38,8 @@ const (
 // Traffic has the cumulative byte counts of one connection.
 type Traffic struct{ Sent, Received uint64 }
 
-// Verdict is the result of Liveness.Step.
-type Verdict struct {
+// LivenessResult is the result of Liveness.Step.
+type LivenessResult struct {
 	// Ping says on which connections to send a ping.
 	Ping [ConnectionCount]bool
 	// Suspect asks for a replacement link, and Failed for closing this one.
@@ -52,8 +52,8 @@ type Verdict struct {
 // a NAT has dropped the connections. So the dialing end also suspects the link
 // when it has sent something and neither connection has answered a probe
 // in time. Suspicion only starts new dials. If one completes while the link is
-// still silent, the path works and the old connections do not. To keep a slow
-// upload from looking silent, the accepting end acknowledges data with a ping.
+// still idle, the path works and the old connections do not. To keep a slow
+// upload from looking idle, the accepting end acknowledges data with a ping.
 type Liveness struct {
 	dialed      bool
 	connections [ConnectionCount]connectionLiveness
@@ -73,34 +73,34 @@ func NewLiveness(now time.Time, dialed bool) *Liveness {
 	return &Liveness{dialed: dialed, connections: [ConnectionCount]connectionLiveness{opened, opened}}
 }
 
-// Silence returns how long neither connection has received anything.
-func (l *Liveness) Silence(now time.Time) time.Duration {
+// IdleTime returns how long neither connection has received anything.
+func (l *Liveness) IdleTime(now time.Time) time.Duration {
 	return min(now.Sub(l.connections[ControlConnection].receivedAt), now.Sub(l.connections[BulkConnection].receivedAt))
 }
 
 // Step takes the current byte counts, and the round trip of the idle link or 0 if it is unknown.
-func (l *Liveness) Step(now time.Time, traffic [ConnectionCount]Traffic, roundTrip time.Duration) (verdict Verdict) {
+func (l *Liveness) Step(now time.Time, traffic [ConnectionCount]Traffic, roundTrip time.Duration) (result LivenessResult) {
 	l.recordTraffic(now, traffic)
 	control, bulk := &l.connections[ControlConnection], &l.connections[BulkConnection]
-	verdict.Failed = l.Silence(now) > linkTimeout || now.Sub(control.receivedAt) > controlTimeout || now.Sub(bulk.receivedAt) > bulkTimeout
+	result.Failed = l.IdleTime(now) > linkTimeout || now.Sub(control.receivedAt) > controlTimeout || now.Sub(bulk.receivedAt) > bulkTimeout
 	for index, interval := range [ConnectionCount]time.Duration{controlPingInterval, bulkPingInterval} {
 		if !l.dialed {
 			interval += acceptorPingDelay
 		}
-		verdict.Ping[index] = now.Sub(l.connections[index].sentAt) >= interval-LivenessInterval
+		result.Ping[index] = now.Sub(l.connections[index].sentAt) >= interval-LivenessInterval
 	}
 	switch {
 	case !l.dialed:
 		idle := min(now.Sub(control.sentAt), now.Sub(bulk.sentAt))
 		if l.unacknowledgedBytes >= acknowledgedBytes && idle >= probeDelay {
-			verdict.Ping[ControlConnection] = true
+			result.Ping[ControlConnection] = true
 		}
 	case !l.probedAt.IsZero():
-		verdict.Suspect = now.Sub(l.probedAt) >= max(suspicionDelay, cmp.Or(roundTrip, assumedRoundTrip)*3/2)
+		result.Suspect = now.Sub(l.probedAt) >= max(suspicionDelay, cmp.Or(roundTrip, assumedRoundTrip)*3/2)
 	case !l.unansweredSince.IsZero() && now.Sub(l.unansweredSince) >= probeDelay:
-		l.probedAt, verdict.Ping = now, [ConnectionCount]bool{true, true}
+		l.probedAt, result.Ping = now, [ConnectionCount]bool{true, true}
 	}
-	return verdict
+	return result
 }
 
 func (l *Liveness) recordTraffic(now time.Time, traffic [ConnectionCount]Traffic) {

@@ -24,7 +24,8 @@ func newLinkModel() *linkModel {
 
 func (m *linkModel) sendBytes(end, connection int, count uint64) (delivered bool) {
 	m.traffic[end][connection].Sent += count
-	if delivered = !m.dropped[end] && m.failAt[end] == 0; delivered {
+	delivered = !m.dropped[end] && m.failAt[end] == 0
+	if delivered {
 		m.traffic[1-end][connection].Received += count
 	}
 	return delivered
@@ -34,14 +35,14 @@ func (m *linkModel) advanceTime(duration time.Duration) {
 	for range duration / LivenessInterval {
 		m.elapsed += LivenessInterval
 		for end, liveness := range m.ends {
-			verdict := liveness.Step(startTime.Add(m.elapsed), m.traffic[end], time.Millisecond)
-			if verdict.Suspect && m.suspectAt[end] == 0 {
+			result := liveness.Step(startTime.Add(m.elapsed), m.traffic[end], time.Millisecond)
+			if result.Suspect && m.suspectAt[end] == 0 {
 				m.suspectAt[end] = m.elapsed
 			}
-			if verdict.Failed && m.failAt[end] == 0 {
+			if result.Failed && m.failAt[end] == 0 {
 				m.failAt[end] = m.elapsed
 			}
-			for connection, ping := range verdict.Ping {
+			for connection, ping := range result.Ping {
 				if ping && m.sendBytes(end, connection, pingBytes) {
 					m.pingCount++
 					m.sendBytes(1-end, connection, pingBytes)

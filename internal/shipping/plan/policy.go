@@ -45,6 +45,8 @@ type Policy struct {
 	Realm   string
 	Uplinks []Uplink
 	Relays  []Relay
+	// Exports are the streams of Realm that other realms get, besides what their builds need. Its uplinks get all.
+	Exports api.PrefixRules
 }
 
 // Validate returns an error that names the first invalid value.
@@ -61,6 +63,9 @@ func (p *Policy) Validate() error {
 		if err := api.ValidateRealmPatterns(slices.Concat(relay.Realms, relay.Read, relay.Append)); err != nil {
 			return fmt.Errorf("relays: %w", err)
 		}
+	}
+	if err := p.Exports.Validate(p.Realm); err != nil {
+		return fmt.Errorf("exports: %w", err)
 	}
 	return nil
 }
@@ -119,6 +124,11 @@ func (p *Policy) MayAppend(remote, owner string) bool {
 	return owner == p.Realm || slices.ContainsFunc(p.Relays, func(relay Relay) bool {
 		return api.MatchRealm(relay.Realms, remote) && api.MatchRealm(relay.Append, owner)
 	})
+}
+
+// IsUpstream reports whether origin is mirrored over an uplink.
+func (p *Policy) IsUpstream(origin string) bool {
+	return p.FindUplink(origin) != nil || p.IsRelayed(origin)
 }
 
 // IsRelayed reports whether origin is configured to be mirrored through an uplink.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/placement"
 )
 
 // Report is the complete shipping state of one node. It is immutable once it is in a View.
@@ -17,14 +19,18 @@ type Report struct {
 	AppliedIndex uint64
 	// HasQuorum is true if the node is confirmed and has recently known a leader.
 	HasQuorum bool
-	// Whole is true once the node has held every mirror up to the watermarks that it found at boot.
-	Whole bool
+	// CaughtUp is true once the node has held every mirror up to the watermarks that it found at boot.
+	CaughtUp bool
 	// Eligible is true if the node can carry a link without degrading it.
 	Eligible bool
-	Pacing   PacingReport
-	// Removing lists the members that this node is about to remove, and Excluded
-	// those that its watermark proposals no longer depend on.
-	Removing, Excluded []string
+	// IsFull is true while the node cannot write its mirrors.
+	IsFull bool
+	// Unreachable lists the members whose reports the node lacks.
+	Unreachable []string
+	Pacing      PacingReport
+	// AnnouncedChanges lists the members that this node is about to remove or promote, and
+	// AdoptedChanges those in the Quorum.Changing of all its further watermark proposals.
+	AnnouncedChanges, AdoptedChanges []string
 	// Mirrors is sorted by Origin.
 	Mirrors []MirrorReport
 	Links   []LinkReport
@@ -44,6 +50,16 @@ type MirrorReport struct {
 	Receiving bool
 	// Damaged is true while the copy has blocks that await repair.
 	Damaged bool
+	// LacksSegments is true while the node lacks a sealed segment that it must hold.
+	LacksSegments bool
+	// Epoch is the epoch of the placement in which Durable counts.
+	Epoch uint64
+	// IsPrimary and IsOutside give the node's role in the copyset of that epoch. IsOutside implies that all of the copy is verified.
+	IsPrimary, IsOutside bool
+	// IndexEnd is the last position that the primary has indexed.
+	IndexEnd api.Position
+	// Conflicts lists the links whose log has conflicted with the copy.
+	Conflicts []LinkID
 }
 
 // LinkID identifies a link at one of its ends.
@@ -61,13 +77,21 @@ type LinkID struct {
 type LinkReport struct {
 	LinkID
 	RemoteNode string
+	// Format is the highest version that both realms had committed when the link was opened.
+	Format format.Version
 	// Open is true once the other end has sent its first Advertisement, unless its incarnation is fenced.
 	Open bool
 	// Degraded is true if the node at either end is cut off from its realm's majority.
 	Degraded bool
 	// Suspect is true if the other end is late in answering.
 	Suspect bool
-	Offers  []Offer
+	// History is the latest history of the other end's realm.
+	History api.HistoryID
+	// Unverified is true unless History is known to continue the mirror of Realm. Such a link is no route.
+	Unverified bool
+	// RejectsHistory is true if the other end mirrors another history of the local realm.
+	RejectsHistory bool
+	Offers         []Offer
 }
 
 // Offer says that the other end of a link can serve the log of Origin.
@@ -78,6 +102,8 @@ type Offer struct {
 	// Distance is the count of links on its working route to Origin, including this
 	// one. It is 0 without such a route, when End is not expected to grow.
 	Distance int
+	// Conflicts is set by the recipient if the offered log has conflicted with its mirror. Distance is then 0.
+	Conflicts bool
 }
 
 // Advertisement is what each end of a link tells the other whenever it changes.
@@ -85,11 +111,22 @@ type Advertisement struct {
 	HasQuorum bool
 	// Incarnation is the ID of the current incarnation of the sender's realm.
 	Incarnation string
-	// Confirmed is the sender's watermark for the recipient's log.
+	// Confirmed is the sender's watermark for the recipient's log, once it has verified the recipient's history.
 	Confirmed api.Position
-	Offers    []Offer
+	// Archived is how far the sender has archived that log.
+	Archived event.Mark
+	// ReadsThroughUplink is true if the sender has deleted events that only another realm can supply.
+	ReadsThroughUplink bool
+	// MirrorEnd is that watermark until then, and IsMirrorFiltered describes that mirror. A restore uses them.
+	MirrorEnd        api.Position
+	IsMirrorFiltered bool
+	// RejectsHistory is true if the sender mirrors another history of the recipient's realm.
+	RejectsHistory bool
+	Offers         []Offer
 	// Contacts has the sender's last contact with each relayed origin.
 	Contacts []Contact
+	// Clock is a recent reading of the sender's realm clock. It is zero while the sender's system clocks disagree with that.
+	Clock time.Time
 }
 
 // Contact is what was known about Realm when it was last heard from.
@@ -106,11 +143,11 @@ type Contact struct {
 // every commit and delay no watermark, so they wait for the next report, at most ReportInterval.
 func (r *Report) EncodeUrgentFields() []byte {
 	urgent := Gossip{Report: *r}
-	urgent.AppliedIndex, urgent.Mirrors = 0, slices.Clone(r.Mirrors)
+	urgent.AppliedIndex, urgent.Pacing, urgent.Mirrors = 0, PacingReport{}, slices.Clone(r.Mirrors)
 	for index := range urgent.Mirrors {
-		urgent.Mirrors[index].Verified = 0
+		urgent.Mirrors[index].Verified, urgent.Mirrors[index].IndexEnd = 0, 0
 	}
-	return urgent.Encode()
+	return urgent.Encode(format.Newest)
 }
 
 // FindMirror returns the report on origin, or nil.
@@ -129,6 +166,7 @@ type Origin struct {
 	Realm      string
 	Generation uint64
 	Watermark  event.Mark
+	Placement  placement.Placement
 }
 
 // findCopy returns the report on the current generation of origin, or that of an empty copy.
@@ -139,10 +177,19 @@ func (r *Report) findCopy(origin Origin) MirrorReport {
 	return MirrorReport{}
 }
 
-// Holds reports whether the node durably holds all origins up to their watermarks.
+// findTargetCopy is findCopy if the node takes part in the current epoch of origin.
+func (r *Report) findTargetCopy(origin Origin) MirrorReport {
+	if mirror := r.findCopy(origin); mirror.Epoch == origin.Placement.Epoch && !mirror.IsOutside {
+		return mirror
+	}
+	return MirrorReport{}
+}
+
+// Holds reports whether the node durably holds its segments of all origins up to their watermarks.
 func (r *Report) Holds(origins []Origin) bool {
 	return !slices.ContainsFunc(origins, func(origin Origin) bool {
 		mirror := r.findCopy(origin)
-		return mirror.Damaged || min(mirror.Durable.Position, mirror.Verified) < origin.Watermark.Position
+		return mirror.Generation != origin.Generation || mirror.Damaged || mirror.LacksSegments ||
+			!mirror.IsOutside && min(mirror.Durable.Position, mirror.Verified) < origin.Watermark.Position
 	})
 }

@@ -75,7 +75,7 @@ func (v *View) ChooseRoutes(policy *Policy, request *ForwardRequest) (routes []C
 
 func (v *View) findForwardLink(realm string) (best CarriedLink, found bool) {
 	for link := range v.Links() {
-		if link.Realm == realm && link.Open && !link.Degraded && (!found || cmp.Or(compareBools(best.Suspect, link.Suspect), compareLinks(link, best)) > 0) {
+		if link.Realm == realm && link.isVerified() && !link.Degraded && (!found || cmp.Or(compareBools(best.Suspect, link.Suspect), compareLinks(link, best)) > 0) {
 			best, found = link, true
 		}
 	}

@@ -7,11 +7,13 @@ import (
 	"github.com/kolvana/realmlog/api"
 )
 
-// Source is where a node copies a mirror from: a peer, one of its own links, or
+// Source is where a node copies a mirror from: a peer, a link, or
 // nowhere if it is the zero value.
 type Source struct {
 	Peer string
 	Link LinkID
+	// Carrier is the node that has Link, unless that is this node.
+	Carrier string
 }
 
 // IsLink reports whether the source is in another realm.
@@ -27,22 +29,28 @@ func (s Source) String() string {
 // ChooseSource returns where this node should copy origin from. The parameter
 // current is its present source, and failed lists those that failed recently.
 //
-// The node with the best offer is the origin's receiver. It first copies what
+// The primary, or without one the node with the best offer, is the origin's receiver. It first copies what
 // any peer has, so that no event crosses a link twice, and then takes the link.
 // The other nodes follow it. Without a receiver, the longest copy spreads.
 func (v *View) ChooseSource(origin Origin, current Source, failed []Source) Source {
 	offer, offered := v.bestOffers[origin.Realm]
-	receiver := Source{}
+	receiver, nodes := Source{}, origin.Placement.Target().Nodes
 	switch {
+	case !nodes.Includes(v.Local.Node):
+		return Source{}
+	case len(nodes) > 0 && nodes[0] != v.Local.Node:
+		receiver.Peer = nodes[0]
 	case offered && offer.link.Node == v.Local.Node:
 		receiver.Link = offer.link.LinkID
+	case offered && len(nodes) > 0:
+		receiver.Link, receiver.Carrier = offer.link.LinkID, offer.link.Node
 	case offered:
 		receiver.Peer = offer.link.Node
 	}
 	if slices.Contains(failed, receiver) {
 		receiver = Source{}
 	}
-	if receiver.Peer != "" && v.FindReport(receiver.Peer).findCopy(origin).Receiving {
+	if report := v.FindReport(receiver.Peer); report != nil && report.findCopy(origin).Receiving {
 		return receiver
 	}
 	if peer := v.chooseLongerCopy(origin, current, failed); peer != "" {
@@ -78,10 +86,32 @@ func (v *View) chooseLongerCopy(origin Origin, current Source, failed []Source) 
 	return peer
 }
 
+// FindOfferedEnd returns the end of the best offer of origin, or 0.
+func (v *View) FindOfferedEnd(origin string) api.Position { return v.bestOffers[origin].End }
+
+const minBacklogEvents = 20_000
+
 // HasBacklog reports whether this node is so far behind on origin that throughput matters more than latency.
 func (v *View) HasBacklog(origin Origin) bool {
-	const minBacklogEvents = 20_000
-	return max(v.bestOffers[origin.Realm].End, origin.Watermark.Position) > v.Local.findCopy(origin).End+minBacklogEvents
+	return origin.Placement.Target().Nodes.Includes(v.Local.Node) &&
+		max(v.bestOffers[origin.Realm].End, origin.Watermark.Position) > v.Local.findCopy(origin).End+minBacklogEvents
+}
+
+// FindPrimary returns the reports of the primary of origin, or nil.
+func (v *View) FindPrimary(origin string) (node *Report, mirror *MirrorReport) {
+	for _, report := range v.Reports {
+		if candidate := report.FindMirror(origin); candidate != nil && candidate.IsPrimary && (mirror == nil || candidate.Epoch > mirror.Epoch) {
+			node, mirror = report, candidate
+		}
+	}
+	return node, mirror
+}
+
+// AwaitsIndex reports whether this node should copy the index of origin, because its primary is indexing a backlog.
+func (v *View) AwaitsIndex(origin Origin) bool {
+	_, primary := v.FindPrimary(origin.Realm)
+	return primary != nil && slices.Index(origin.Placement.Target().Nodes, v.Local.Node) > 0 &&
+		max(v.bestOffers[origin.Realm].End, origin.Watermark.Position) > primary.IndexEnd+minBacklogEvents
 }
 
 // ForkResponse is what a node does when its source has another history than its mirror.
@@ -100,12 +130,12 @@ const (
 // forkAttempts gives the end of the mirror time to become a watermark before the origin stops.
 const forkAttempts = 4
 
-// JudgeFork decides on a chain mismatch with source at position. The parameter
+// ClassifyFork decides on a chain mismatch with source at position. The parameter
 // attempts counts the mismatches since the mirror or its watermark last changed.
 //
 // Bytes are discarded only if they contradict a committed watermark. Any others
 // may be part of a report from which a watermark is being committed.
-func (v *View) JudgeFork(origin Origin, source Source, position api.Position, attempts int) ForkResponse {
+func (v *View) ClassifyFork(origin Origin, source Source, position api.Position, attempts int) ForkResponse {
 	local := v.Local.findCopy(origin)
 	sourceMatchesWatermark := source.IsLink()
 	if report := v.FindReport(source.Peer); report != nil {

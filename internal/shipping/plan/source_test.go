@@ -56,12 +56,12 @@ func TestForkDiscardsOnlyWhatContradictsAWatermark(t *testing.T) {
 	for _, report := range reports[1:] {
 		report.Mirrors[0].Verified = 5
 	}
-	require.Equal(t, ForkTruncate, makeView(reports, 0).JudgeFork(origin, Source{Peer: "b"}, 3, 1))
-	require.Equal(t, ForkRetry, makeView(reports, 0).JudgeFork(origin, link, 3, 99), "an unverified copy cannot accuse the origin")
-	require.Equal(t, ForkRetry, makeView(reports, 1).JudgeFork(origin, Source{Peer: "a"}, 3, 99))
-	require.Equal(t, ForkCommit, makeView(reports, 1).JudgeFork(origin, link, 5, 1))
+	require.Equal(t, ForkTruncate, makeView(reports, 0).ClassifyFork(origin, Source{Peer: "b"}, 3, 1))
+	require.Equal(t, ForkRetry, makeView(reports, 0).ClassifyFork(origin, link, 3, 99), "an unverified copy cannot accuse the origin")
+	require.Equal(t, ForkRetry, makeView(reports, 1).ClassifyFork(origin, Source{Peer: "a"}, 3, 99))
+	require.Equal(t, ForkCommit, makeView(reports, 1).ClassifyFork(origin, link, 5, 1))
 	for _, source := range []Source{link, {Peer: "d"}} {
-		require.Equal(t, ForkRetry, makeView(reports, 2).JudgeFork(origin, source, 8, 1))
-		require.Equal(t, ForkCommit, makeView(reports, 2).JudgeFork(origin, source, 8, forkAttempts))
+		require.Equal(t, ForkRetry, makeView(reports, 2).ClassifyFork(origin, source, 8, 1))
+		require.Equal(t, ForkCommit, makeView(reports, 2).ClassifyFork(origin, source, 8, forkAttempts))
 	}
 }

@@ -11,7 +11,7 @@ import (
 const (
 	// ReportInterval is the longest time between two reports of a running node.
 	ReportInterval = time.Second
-	// ReportTimeout is the silence after which a peer's report leaves the View.
+	// ReportTimeout is the idle time after which a peer's report leaves the View.
 	ReportTimeout = 2500 * time.Millisecond
 	// MaxDistance bounds the links on a route, which ends counting around a cycle.
 	MaxDistance = 8
@@ -25,6 +25,8 @@ type View struct {
 	Reports []*Report
 
 	bestOffers map[string]carriedOffer
+	// unverifiedLinks has those that are open and answering.
+	unverifiedLinks []CarriedLink
 }
 
 // CarriedLink is a link with the node of the local realm that carries it.
@@ -43,6 +45,9 @@ func NewView(local *Report, peers []*Report) *View {
 	view := &View{Local: local, Reports: append(slices.Clone(peers), local), bestOffers: make(map[string]carriedOffer, len(local.Mirrors))}
 	slices.SortFunc(view.Reports, func(a, b *Report) int { return strings.Compare(a.Node, b.Node) })
 	for link := range view.Links() {
+		if link.Open && link.Unverified && link.isWorking() {
+			view.unverifiedLinks = append(view.unverifiedLinks, link)
+		}
 		for _, offer := range link.Offers {
 			if link.Degraded {
 				offer.Distance = 0
@@ -79,11 +84,11 @@ func (v *View) FindReport(node string) *Report {
 	return nil
 }
 
-// MapConnectedLinks returns, by remote realm, the preferred link that is answering.
+// MapConnectedLinks returns, by remote realm, the preferred link that is verified and answering.
 func (v *View) MapConnectedLinks() map[string]CarriedLink {
 	links := map[string]CarriedLink{}
 	for link := range v.Links() {
-		if best, found := links[link.Realm]; link.Open && !link.Suspect && (!found || compareLinks(link, best) > 0) {
+		if best, found := links[link.Realm]; link.isVerified() && !link.Suspect && (!found || compareLinks(link, best) > 0) {
 			links[link.Realm] = link
 		}
 	}
@@ -92,8 +97,8 @@ func (v *View) MapConnectedLinks() map[string]CarriedLink {
 
 // RelayDistance returns the Distance with which this realm offers its mirror of origin.
 func (v *View) RelayDistance(origin string) int {
-	if distance := v.bestOffers[origin].Distance; distance > 0 && distance < MaxDistance {
-		return distance + 1
+	if offer := v.bestOffers[origin]; offer.Distance > 0 && offer.Distance < MaxDistance && offer.link.isVerified() {
+		return offer.Distance + 1
 	}
 	return 0
 }
@@ -103,15 +108,15 @@ func compareLinks(a, b CarriedLink) int {
 	return cmp.Or(compareBools(b.Degraded, a.Degraded), cmp.Compare(a.Serial, b.Serial), strings.Compare(b.Node, a.Node))
 }
 
-// compareOffers is positive if a is preferred: the shortest working route, or
-// without one the longest copy. End is ignored among working routes, where it
-// would change the choice with every append.
+// compareOffers is positive if a is preferred: the shortest working route; without one a
+// conflicting log, which then becomes a fork; and otherwise the longest copy. End is ignored
+// among working routes, where it would change the choice with every append.
 func compareOffers(a, b carriedOffer) int {
 	order := cmp.Or(compareBools(a.Distance > 0, b.Distance > 0), cmp.Compare(b.Distance, a.Distance))
 	if a.Distance == 0 && b.Distance == 0 {
-		order = cmp.Compare(a.End, b.End)
+		order = cmp.Or(compareBools(a.Conflicts, b.Conflicts), cmp.Compare(a.End, b.End))
 	}
-	return cmp.Or(order, compareLinks(a.link, b.link))
+	return cmp.Or(order, compareBools(b.link.Unverified, a.link.Unverified), compareLinks(a.link, b.link))
 }
 
 func compareBools(a, b bool) int {

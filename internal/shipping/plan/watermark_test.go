@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,7 +52,7 @@ func TestWatermarkDoesNotDependOnAVoterThatIsBeingRemoved(t *testing.T) {
 	view := makeView(makeReports(9, 9, 9, 4, 0), 0)
 	mark, _ := view.ChooseWatermark(site, Quorum{Voters: voters}, isInFirstHistory)
 	require.EqualValues(t, 9, mark.Position)
-	mark, _ = view.ChooseWatermark(site, Quorum{Voters: voters, Excluded: []string{"c"}}, isInFirstHistory)
+	mark, _ = view.ChooseWatermark(site, Quorum{Voters: voters, Changing: []string{"c"}}, isInFirstHistory)
 	require.EqualValues(t, 4, mark.Position)
 }
 
@@ -84,8 +85,55 @@ func TestRemovalNeedsIntactMirrorsOnAMajorityOfTheRest(t *testing.T) {
 		report.Mirrors[0].Verified = report.Mirrors[0].End
 	}
 	origins := []Origin{{Realm: site.Realm, Watermark: makeMark(0, 5)}}
-	quorum := Quorum{Voters: voters, Excluded: []string{"a"}}
+	quorum := Quorum{Voters: voters, Changing: []string{"a"}}
 	require.True(t, makeView(reports, 0).MajorityHolds(origins, quorum))
 	reports[3].Mirrors[0].Damaged = true
 	require.False(t, makeView(reports, 0).MajorityHolds(origins, quorum))
+}
+
+func TestWatermarkHasAMajorityWhicheverChangesOfVotersCommit(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		ends := rapid.SliceOfN(rapid.SampledFrom([]api.Position{0, 1, 2, 3}), 5, 5).Draw(t, "ends")
+		voterCount := rapid.IntRange(1, 5).Draw(t, "voter count")
+		changingBits := rapid.IntRange(0, 31).Draw(t, "changing members")
+		quorum := Quorum{Voters: voters[:voterCount], Learners: voters[voterCount:]}
+		for index, name := range voters {
+			if changingBits>>index&1 == 1 {
+				quorum.Changing = append(quorum.Changing, name)
+			}
+		}
+		expected := api.Position(3)
+		for committedBits := range 32 {
+			// The extra 0 makes the element at half the length the highest position that a majority holds.
+			voterEnds := []api.Position{0}
+			for index, end := range ends {
+				if index < voterCount != (committedBits&changingBits>>index&1 == 1) {
+					voterEnds = append(voterEnds, end)
+				}
+			}
+			slices.Sort(voterEnds)
+			expected = min(expected, voterEnds[len(voterEnds)/2])
+		}
+		mark, _ := makeView(makeReports(ends...), 0).ChooseWatermark(site, quorum, isInFirstHistory)
+		require.Equal(t, expected, mark.Position)
+	})
+}
+
+func TestPromotionNeedsTheMirrorsOnAMajorityThatCountsTheLearner(t *testing.T) {
+	reports := makeReports(5, 5, 4, 4)
+	for _, report := range reports {
+		report.Mirrors[0].Verified = 5
+	}
+	origins := []Origin{{Realm: site.Realm, Watermark: makeMark(0, 5)}}
+	quorum := NewQuorum([]api.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d", Learner: true}}, nil, []string{"d"})
+	require.False(t, makeView(reports, 0).MajorityHolds(origins, quorum))
+	reports[3].Mirrors[0].Durable = makeMark(0, 5)
+	require.True(t, makeView(reports, 0).MajorityHolds(origins, quorum))
+}
+
+func TestHighestDurableMarkCoversTheChoiceOfAnUnreachableNode(t *testing.T) {
+	reports := makeReports(9, 7, 4)
+	chosen, _ := makeView(reports, 0).ChooseWatermark(site, Quorum{Voters: voters[:3]}, isInFirstHistory)
+	require.Equal(t, makeMark(0, 7), chosen)
+	require.Equal(t, chosen, makeView(reports[1:], 1).FindHighestDurable(site))
 }

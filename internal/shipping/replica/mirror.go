@@ -10,20 +10,20 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
-	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
-
-// backlogSyncInterval applies to a mirror with a backlog. Each sync also decodes and hashes a block.
-const backlogSyncInterval = 2 * time.Second
 
 // Mirror is the state of one node's copy of an origin. StartAttempt and
 // FailAttempt are for its one writer. The other methods are safe for concurrent use.
 type Mirror struct {
 	Origin string
-	// HasBacklog is plan.View.HasBacklog as of the last AssignSource.
-	HasBacklog atomic.Bool
+	// HasBacklog and AwaitsIndex are those of plan.View as of the last AssignSource.
+	HasBacklog, AwaitsIndex atomic.Bool
+
+	// hasCaughtUp is described at trackCatchUp.
+	hasCaughtUp atomic.Bool
 
 	store  Store
 	writer writerState
@@ -31,20 +31,24 @@ type Mirror struct {
 	syncMutex sync.Mutex
 
 	// mutex guards the fields below. It is never held during I/O.
-	mutex sync.Mutex
-	state mirrorState
+	mutex  sync.Mutex
+	state  mirrorState
+	checks historyChecks
 	// source is what the writer should copy from.
 	source plan.Source
 	// retryTimes has the time until which each failed source is avoided.
 	retryTimes map[plan.Source]time.Time
 	// discardTime is when damage beyond the watermark is discarded; zero if there is none.
 	discardTime time.Time
+	catchUpEnd  api.Position
 }
 
 type mirrorState struct {
 	// log is nil until the mirror has been reconciled with generation.
-	log        *storage.Log
+	log        *indexedlog.Log
 	generation uint64
+	// truncationCount is that of machine.MirrorCheck. Another one invalidates durable.
+	truncationCount uint64
 	// syncedEnd is the end at the last sync, and durable the last append boundary up to it.
 	syncedEnd api.Position
 	durable   event.Mark
@@ -72,6 +76,8 @@ func (m *Mirror) storeState(state mirrorState) {
 // BuildReport describes the mirror. One that no longer fits the committed state
 // is reported as empty and outdated, and its writer must start a new attempt.
 func (m *Mirror) BuildReport() (report plan.MirrorReport, isOutdated bool) {
+	// A node truncates its copy when it leaves a copyset, so the epoch must not be newer than the state.
+	origin := ReadOrigin(m.store, m.Origin)
 	state := m.loadState()
 	if state.log == nil {
 		return plan.MirrorReport{Origin: m.Origin}, false
@@ -80,9 +86,17 @@ func (m *Mirror) BuildReport() (report plan.MirrorReport, isOutdated bool) {
 	report = plan.MirrorReport{
 		Origin: m.Origin, Generation: state.generation, End: state.log.End(), Durable: state.durable,
 		Verified: check.Readable, Damaged: len(state.log.Damaged()) > 0, Receiving: m.loadSource().IsLink(),
+		LacksSegments: check.LacksSegments, Epoch: origin.Placement.Epoch, IsPrimary: check.IsPrimary, IsOutside: check.IsOutside,
+		Conflicts: m.listConflicts(state.generation),
 	}
-	if check.Contradicts || ReadOrigin(m.store, m.Origin).Generation != state.generation {
+	if check.Contradicts || check.NeedsReconciling || check.TruncationCount > state.truncationCount || ReadOrigin(m.store, m.Origin).Generation != state.generation {
 		return plan.MirrorReport{Origin: m.Origin}, true
+	}
+	if report.IsPrimary {
+		report.IndexEnd = state.log.FindUnindexedStart(report.End) - 1
+	}
+	if report.IsOutside {
+		report.Durable = event.Mark{}
 	}
 	return report, false
 }
@@ -91,16 +105,17 @@ func (m *Mirror) BuildReport() (report plan.MirrorReport, isOutdated bool) {
 func (m *Mirror) ChooseWatermark(view *plan.View, quorum plan.Quorum) (machine.Watermark, bool) {
 	stored, state := ReadOrigin(m.store, m.Origin), m.loadState()
 	origin := convertOrigin(stored)
-	if stored.Fork != "" || state.log == nil || state.generation != origin.Generation || !view.IsProposer(origin) {
+	// A forked mirror does not advance, but only a watermark opens its next segment.
+	if stored.Fork != "" && origin.Placement.Next == nil || state.log == nil || state.generation != origin.Generation || !view.IsProposer(origin) {
 		return machine.Watermark{}, false
 	}
-	mark, found := view.ChooseWatermark(origin, quorum, func(mark event.Mark) bool { return state.log.Contains(mark) })
-	return machine.Watermark{Origin: origin.Realm, Generation: origin.Generation, Previous: origin.Watermark, Mark: mark}, found
+	mark, found := view.ChooseWatermark(origin, quorum, func(mark event.Mark) bool { return state.log.HasLocalMark(mark.Position) && state.log.Contains(mark) })
+	return machine.Watermark{Origin: origin.Realm, Generation: origin.Generation, Epoch: origin.Placement.Epoch, Previous: origin.Watermark, Mark: mark}, found
 }
 
 // reconcileLog makes the log fit the committed state, which it returns. With
 // discard it first drops the unverified end.
-func (m *Mirror) reconcileLog(discard bool) (*storage.Log, machine.Origin, error) {
+func (m *Mirror) reconcileLog(discard bool) (*indexedlog.Log, machine.Origin, error) {
 	m.syncMutex.Lock()
 	defer m.syncMutex.Unlock()
 	var discardErr error
@@ -108,12 +123,13 @@ func (m *Mirror) reconcileLog(discard bool) (*storage.Log, machine.Origin, error
 		discardErr = m.store.DiscardUnverified(m.Origin)
 	}
 	log, origin, err := m.store.ReconcileMirror(m.Origin)
-	if err = errors.Join(discardErr, err); err != nil {
+	err = errors.Join(discardErr, err)
+	if err != nil {
 		m.storeState(mirrorState{})
 		return nil, origin, err
 	}
-	state := mirrorState{log: log, generation: origin.Generation}
-	if previous := m.loadState(); previous.log == log && log.Contains(previous.durable) {
+	state := mirrorState{log: log, generation: origin.Generation, truncationCount: m.store.CheckMirror(m.Origin).TruncationCount}
+	if previous := m.loadState(); previous.log == log && log.HasLocalMark(previous.durable.Position) && log.Contains(previous.durable) {
 		state.syncedEnd, state.durable = previous.durable.Position, previous.durable
 	}
 	m.storeState(state)
@@ -121,18 +137,22 @@ func (m *Mirror) reconcileLog(discard bool) (*storage.Log, machine.Origin, error
 }
 
 // CountUnindexed returns the count of events up to position last that the index lacks.
-func (m *Mirror) CountUnindexed(last api.Position) uint64 {
+func (m *Mirror) CountUnindexed(view *plan.View, last api.Position) uint64 {
 	log := m.loadState().log
 	if log == nil {
 		return 0
 	}
-	return uint64(last - min(last, log.IndexEnd()))
+	indexEnd := log.FindUnindexedStart(last) - 1
+	if _, primary := view.FindPrimary(m.Origin); primary != nil && last > log.End() {
+		indexEnd = min(last, primary.IndexEnd)
+	}
+	return uint64(last - indexEnd)
 }
 
 // NeedsSync reports whether Sync is due.
 func (m *Mirror) NeedsSync(now time.Time) bool {
 	state := m.loadState()
-	return state.log != nil && state.log.End() != state.syncedEnd && (!m.HasBacklog.Load() || now.Sub(state.syncedAt) >= backlogSyncInterval)
+	return state.log != nil && state.log.End() != state.syncedEnd && (!m.HasBacklog.Load() || now.Sub(state.syncedAt) >= plan.BacklogSyncInterval)
 }
 
 // Sync advances the durable mark. An error ends the node. If isBlocked is true,
@@ -150,6 +170,9 @@ func (m *Mirror) Sync(readClock func() time.Time) (isBlocked bool, err error) {
 	}
 	if err == nil {
 		state.syncedEnd, state.syncedAt = end, readClock()
+	}
+	// A copy that has skipped to its segment or floor may lack an append boundary until it reaches the watermark.
+	if origin := ReadOrigin(m.store, m.Origin); err == nil && (!origin.Placement.IsPlaced() && origin.Deleted.Floor.Position == 0 || end >= origin.Watermark.Position) {
 		state.durable, err = state.log.BoundaryAt(end)
 	}
 	if err == nil {

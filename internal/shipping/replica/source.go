@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
-	"github.com/kolvana/realmlog/internal/transfer"
 )
 
 const (
@@ -36,7 +36,7 @@ type writerState struct {
 // Attempt is one transfer into Log. If Source is zero, the writer waits instead.
 type Attempt struct {
 	Source plan.Source
-	Log    *storage.Log
+	Log    *indexedlog.Log
 	Origin machine.Origin
 }
 
@@ -70,8 +70,11 @@ func (m *Mirror) loadSource() plan.Source {
 func (m *Mirror) AssignSource(now time.Time, view *plan.View, enabled bool) (changed bool) {
 	origin := convertOrigin(ReadOrigin(m.store, m.Origin))
 	m.HasBacklog.Store(view.HasBacklog(origin))
+	m.AwaitsIndex.Store(view.AwaitsIndex(origin))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.trackCatchUp(view)
+	m.adoptPrimaryConflicts(view)
 	maps.DeleteFunc(m.retryTimes, func(_ plan.Source, retryTime time.Time) bool { return !now.Before(retryTime) })
 	var source plan.Source
 	if enabled && m.state.log != nil {
@@ -94,6 +97,7 @@ func (m *Mirror) advanceDiscardTimer(now time.Time, origin plan.Origin) (isDue b
 
 // StartAttempt makes the log fit the committed state. The previous attempt must have ended.
 func (m *Mirror) StartAttempt() (attempt Attempt, err error) {
+	m.endAttempt()
 	attempt.Source = m.loadSource()
 	attempt.Log, attempt.Origin, err = m.reconcileLog(m.writer.discard)
 	m.writer.discard = false
@@ -102,35 +106,43 @@ func (m *Mirror) StartAttempt() (attempt Attempt, err error) {
 
 // FailAttempt records that attempt has ended with err, and stops the use of its source for a while.
 func (m *Mirror) FailAttempt(now time.Time, view *plan.View, attempt Attempt, err error) (failure Failure) {
+	m.endAttempt()
 	w := &m.writer
 	if progress := [2]api.Position{attempt.Log.End(), attempt.Origin.Watermark.Position}; progress != w.progress {
 		w.progress, w.failures, w.forks = progress, 0, 0
 	}
 	if fork, isFork := errors.AsType[*transfer.ForkError](err); isFork {
-		failure.Fork = m.judgeFork(view, attempt, fork)
+		failure.Fork = m.classifyFork(view, attempt, fork)
 	}
 	failure.RetryDelay = min(minRetryDelay<<min(w.failures, persistentFailures), MaxRetryDelay)
 	w.failures++
 	failure.IsPersistent = w.failures == persistentFailures
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.retryTimes[attempt.Source] = now.Add(failure.RetryDelay); m.source == attempt.Source {
+	m.retryTimes[attempt.Source] = now.Add(failure.RetryDelay)
+	if m.source == attempt.Source {
 		m.source = plan.Source{}
 	}
 	return failure
 }
 
-// judgeFork returns Failure.Fork.
-func (m *Mirror) judgeFork(view *plan.View, attempt Attempt, fork *transfer.ForkError) string {
+// classifyFork returns Failure.Fork.
+func (m *Mirror) classifyFork(view *plan.View, attempt Attempt, fork *transfer.ForkError) string {
 	origin := ReadOrigin(m.store, m.Origin)
 	if origin.Generation != attempt.Origin.Generation {
 		return ""
 	}
 	m.writer.forks++
-	response := view.JudgeFork(convertOrigin(origin), attempt.Source, min(fork.Local.Position, fork.Remote.Position), m.writer.forks)
+	response := view.ClassifyFork(convertOrigin(origin), attempt.Source, min(fork.Local.Position, fork.Remote.Position), m.writer.forks)
 	m.writer.discard = response == plan.ForkTruncate
-	if response != plan.ForkCommit || origin.Fork != "" {
+	if response != plan.ForkCommit || origin.Fork != "" && !attempt.Source.IsLink() {
 		return ""
+	}
+	if attempt.Source.IsLink() {
+		m.recordConflict(view, attempt)
+		if view.HasWorkingOffer(m.Origin, attempt.Source.Link) {
+			return ""
+		}
 	}
 	return fmt.Sprintf("%s has another history than this mirror: its position and chain hash are %s, the mirror's are %s", attempt.Source, fork.Remote, fork.Local)
 }

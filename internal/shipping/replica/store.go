@@ -4,23 +4,25 @@
 package replica
 
 import (
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
-	"github.com/kolvana/realmlog/internal/storage"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
 // Store has the methods of machine.Machine and of its current View that shipping uses.
 type Store interface {
-	OwnLog() *storage.Log
+	FormatVersion() format.Version
+	OwnLog() *indexedlog.Log
 	Origin(realm string) (machine.Origin, bool)
 	Origins() []machine.Origin
 	CheckMirror(origin string) machine.MirrorCheck
-	ReconcileMirror(origin string) (*storage.Log, machine.Origin, error)
+	ReconcileMirror(origin string) (*indexedlog.Log, machine.Origin, error)
 	DiscardUnverified(origin string) error
 }
 
 // ListOrigins returns the committed state of each mirrored realm.
-func ListOrigins(store Store) []plan.Origin {
+func ListOrigins(store interface{ Origins() []machine.Origin }) []plan.Origin {
 	stored := store.Origins()
 	origins := make([]plan.Origin, len(stored))
 	for index, origin := range stored {
@@ -36,5 +38,5 @@ func ReadOrigin(store Store, realm string) machine.Origin {
 }
 
 func convertOrigin(origin machine.Origin) plan.Origin {
-	return plan.Origin{Realm: origin.Realm, Generation: origin.Generation, Watermark: origin.Watermark}
+	return plan.Origin{Realm: origin.Realm, Generation: origin.Generation, Watermark: origin.Watermark, Placement: origin.Placement}
 }

@@ -15,9 +15,9 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -39,23 +39,33 @@ type Header struct {
 	IsFull bool
 }
 
+// listStarts returns what precedes the blocks of each log. The first hash is unknown if After exceeds that floor.
+func (h Header) listStarts() []event.Mark {
+	starts := h.Manifest.Floors()
+	if h.After > starts[0].Position {
+		starts[0] = event.Mark{Position: h.After}
+	}
+	return starts
+}
+
 // ExportFunc is eventlog.Log.Export for the log with the given index in Manifest.Marks.
 type ExportFunc func(logIndex int, buffer []byte, positions eventlog.Range) ([]byte, api.Position, error)
 
 // Write writes the backup that header describes.
 func Write(output io.Writer, header Header, export ExportFunc) error {
-	payload := codec.AppendBytes(binary.AppendUvarint(nil, uint64(header.After)), header.Manifest.Encode())
-	payload = codec.AppendBool(payload, header.IsFull)
-	buffer := codec.AppendBytes([]byte(magic), codec.EncodeEnvelope(formatVersion, payload))
+	payload := bincodec.AppendBytes(binary.AppendUvarint(nil, uint64(header.After)), header.Manifest.Encode())
+	payload = bincodec.AppendBool(payload, header.IsFull)
+	buffer := bincodec.AppendBytes([]byte(magic), bincodec.EncodeEnvelope(formatVersion, payload))
 	_, err := output.Write(buffer)
-	written := header.After
+	starts := header.listStarts()
 	for logIndex, mark := range header.Manifest.Marks() {
+		written := starts[logIndex].Position
 		for err == nil && written < mark.Position {
-			if buffer, written, err = export(logIndex, buffer[:0], eventlog.Range{First: written + 1, Last: mark.Position}); err == nil {
+			buffer, written, err = export(logIndex, buffer[:0], eventlog.Range{First: written + 1, Last: mark.Position})
+			if err == nil {
 				_, err = output.Write(buffer)
 			}
 		}
-		written = 0
 	}
 	return err
 }
@@ -77,7 +87,7 @@ func classifyError(err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: it is truncated: %w", ErrInvalid, err)
 	}
-	if errors.Is(err, codec.ErrCorrupt) || errors.Is(err, codec.ErrMalformed) || errors.Is(err, codec.ErrNewerFormat) {
+	if errors.Is(err, bincodec.ErrCorrupt) || errors.Is(err, bincodec.ErrMalformed) || errors.Is(err, bincodec.ErrNewerFormat) {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return err
@@ -92,17 +102,18 @@ func (r *Reader) readHeader() error {
 		return fmt.Errorf("%w: it starts with %q, so `realmlog backup` did not write it", ErrInvalid, prefix)
 	}
 	_, _ = r.input.Discard(len(magic))
-	frame, err := codec.ReadFrame(r.input, nil, maxHeaderBytes)
+	frame, err := bincodec.ReadFrame(r.input, nil, maxHeaderBytes)
 	if err != nil {
 		return err
 	}
-	payload, err := codec.DecodeEnvelope(frame, formatVersion)
+	payload, err := bincodec.DecodeEnvelope(frame, formatVersion)
 	if err != nil {
 		return err
 	}
-	reader := codec.NewReader(payload)
+	reader := bincodec.NewReader(payload)
 	r.After = api.Position(reader.Uvarint())
-	if r.Manifest, err = machine.DecodeManifest(reader.Bytes()); err != nil {
+	r.Manifest, err = machine.DecodeManifest(reader.Bytes())
+	if err != nil {
 		return err
 	}
 	r.IsFull = reader.Len() > 0 && reader.Bool()
@@ -120,9 +131,10 @@ type VisitFunc func(logIndex int, raw []byte, header eventlog.Header) error
 // if the checksums match, the blocks of each log link up to its mark, and nothing follows.
 func (r *Reader) ReadBlocks(visit VisitFunc) error {
 	var raw []byte
-	end := event.Mark{Position: r.After}
+	starts, floors := r.listStarts(), r.Manifest.Floors()
 	for logIndex, mark := range r.Manifest.Marks() {
-		for isHashKnown := end.Position == 0; end != mark; isHashKnown = true {
+		end := starts[logIndex]
+		for isHashKnown := end == floors[logIndex]; end != mark; isHashKnown = true {
 			header, err := r.readBlock(&raw)
 			if err != nil {
 				return classifyError(fmt.Errorf("log %d after position %d: %w", logIndex, end.Position, err))
@@ -130,14 +142,14 @@ func (r *Reader) ReadBlocks(visit VisitFunc) error {
 			if header.Previous.Position != end.Position || isHashKnown && header.Previous != end || header.End.Position > mark.Position {
 				return fmt.Errorf("%w: block %v of log %d does not lead from %v to %v", ErrInvalid, header.Range(), logIndex, end, mark)
 			}
-			if end = header.End; visit == nil {
+			end = header.End
+			if visit == nil {
 				continue
 			}
 			if err := visit(logIndex, raw, header); err != nil {
 				return err
 			}
 		}
-		end = event.Mark{}
 	}
 	_, err := r.input.ReadByte()
 	if err == nil {

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
 
@@ -45,8 +45,8 @@ func TestFormatVersion1IsReadWithoutTheFullBackupFlag(t *testing.T) {
 	reader, err := NewReader(bytes.NewReader(buildBackup(t)))
 	require.NoError(t, err)
 	require.True(t, reader.IsFull)
-	envelope := codec.EncodeEnvelope(1, codec.AppendBytes([]byte{0}, reader.Manifest.Encode()))
-	header, err := Check(io.MultiReader(bytes.NewReader(codec.AppendBytes([]byte(magic), envelope)), reader.input))
+	envelope := bincodec.EncodeEnvelope(1, bincodec.AppendBytes([]byte{0}, reader.Manifest.Encode()))
+	header, err := Check(io.MultiReader(bytes.NewReader(bincodec.AppendBytes([]byte(magic), envelope)), reader.input))
 	require.NoError(t, err)
 	require.False(t, header.IsFull)
 	require.Equal(t, reader.Manifest, header.Manifest)

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/log/checkpoint"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
 // maxRetainedEvents bounds the scratch memory that is kept from one batch to the next.
@@ -20,10 +21,13 @@ const maxRetainedEvents = 16384
 // so that a batch that fails can be evaluated again.
 type batch struct {
 	realm string
-	own   *storage.Log
+	own   *indexedlog.Log
 	// storedEnd is the end of the own log before the batch.
 	storedEnd api.Position
-	state     state
+	// deleted is the checkpoint before the batch.
+	deleted     *checkpoint.Checkpoint
+	hasNewFloor bool
+	state       state
 	// changedHistories is true once state.histories is the batch's own copy.
 	changedHistories bool
 	// entryTime is the commit time for the events of the current entry.
@@ -32,14 +36,15 @@ type batch struct {
 	events       []api.Event
 	mergeRecords []api.Event
 	outcomes     []outcome
-	// lastEvents has the last event of each stream, and eventIDs has every event.
-	lastEvents, eventIDs eventTable
+	// lastIndexes has the index in events of the last event of each stream, and idIndexes that of every event.
+	lastIndexes map[string]int
+	idIndexes   map[eventKey]int
 	// freeResults is the unused part of an allocation that the results of several appends share.
 	freeResults []api.AppendResult
 
 	lookahead lookahead
 	// lookups are those of lookahead that no evaluated append has taken.
-	lookups []storage.Lookup
+	lookups []indexedlog.Lookup
 	// appends is the append being evaluated, and streams is parallel to it.
 	appends []api.StreamAppend
 	streams []streamState
@@ -54,34 +59,82 @@ type outcome struct {
 }
 
 // Apply evaluates committed entries, writes their events, publishes the new
-// View and then answers this node's proposals. After an error nothing has been
-// published or answered, and the call may be repeated with the same entries:
-// codec.ErrCorrupt once the block is repaired, ENOSPC once there is space.
+// View and then answers this node's proposals. After an error the call may be repeated with the same entries:
+// bincodec.ErrCorrupt once the block is repaired, ENOSPC once there is space.
 func (m *Machine) Apply(entries []core.Entry) error {
 	if m.needsInstall {
 		return fmt.Errorf("realm %s: entries cannot be applied after an incomplete snapshot has replaced applied events", m.realm)
 	}
 	m.endStaging()
+	if m.View().Position() == 0 {
+		// An unfinished restore or snapshot may have left a gap.
+		if err := m.startAtFloor(m.View().Floor()); err != nil {
+			return err
+		}
+	}
+	for len(entries) > 0 && m.partialIndex > 0 && entries[0].Index <= m.partialIndex {
+		entries = entries[1:]
+	}
+	for {
+		count, err := m.applyBatch(entries)
+		if err != nil && m.acceptedFloor.Load() > uint64(m.View().Floor().Position) {
+			return abandonEntries(entries)
+		}
+		if err != nil {
+			return err
+		}
+		if count == len(entries) {
+			m.partialIndex = 0
+			return nil
+		}
+		m.partialIndex, entries = entries[count-1].Index, entries[count:]
+	}
+}
+
+// applyBatch applies entries up to the first that raises the floor, because later ones read its pages from the log.
+// It returns their count. After an error nothing has been published or answered.
+func (m *Machine) applyBatch(entries []core.Entry) (count int, _ error) {
 	current := m.View()
 	b := &m.batch
 	b.state, b.storedEnd, b.changedHistories = current.state, current.state.ownEnd, false
 	defer b.reset()
-	for index := range entries {
-		if err := b.evaluateEntry(&entries[index]); err != nil {
-			return fmt.Errorf("apply entry %d: %w", entries[index].Index, err)
+	b.deleted, b.hasNewFloor = m.useCheckpoint(current.state.deleted), false
+	for ; count < len(entries) && !b.hasNewFloor; count++ {
+		if err := b.evaluateEntry(&entries[count]); err != nil {
+			return 0, fmt.Errorf("apply entry %d: %w", entries[count].Index, err)
 		}
 	}
-	if err := appendMissing(m.own, b.events); err != nil {
-		return err
+	if err := m.appendMissing(m.own, b.events); err != nil {
+		return 0, err
 	}
-	if err := appendMissing(m.merge, b.mergeRecords); err != nil {
-		return err
+	if err := m.appendMissing(m.merge, b.mergeRecords); err != nil {
+		return 0, err
+	}
+	if b.state.ownEnd != b.storedEnd+api.Position(len(b.events)) || b.state.commitTime.Before(current.state.commitTime) {
+		panic(fmt.Sprintf("machine: %d events moved the own log from position %d at %v to %d at %v",
+			len(b.events), b.storedEnd, current.state.commitTime, b.state.ownEnd, b.state.commitTime))
 	}
 	m.publish(b.state, current.mergeReader, Change{Events: b.events, Origins: b.changedHistories})
-	for _, outcome := range b.outcomes {
-		outcome.proposal.done(outcome.proposal.tag, outcome.results, outcome.refusal)
+	if b.hasNewFloor {
+		m.hasNewFloor.Store(true)
 	}
-	return nil
+	if len(b.outcomes) > 0 {
+		ownHistory, _ := m.View().ReadOwnHistory() // While its block awaits a repair, the answers have no history.
+		for index := range b.outcomes {
+			b.outcomes[index].deliver(ownHistory)
+		}
+	}
+	return count, nil
+}
+
+func (o *outcome) deliver(ownHistory api.HistoryID) {
+	for index := range o.results {
+		o.results[index].History = ownHistory
+	}
+	if api.CodeOf(o.refusal) == api.CodeWrongExpectedVersion {
+		api.AsError(o.refusal, api.CodeInternal).History = ownHistory
+	}
+	o.proposal.done(o.proposal.tag, o.results, o.refusal)
 }
 
 // reset drops the references to commands and proposals.
@@ -90,8 +143,12 @@ func (b *batch) reset() {
 		*b = batch{realm: b.realm, own: b.own}
 		return
 	}
-	b.lastEvents.reset()
-	b.eventIDs.reset()
+	// Clearing a map takes time in proportion to its largest size, so a small batch drops the maps of a large one.
+	if len(b.events) < cap(b.events)/256 {
+		b.lastIndexes, b.idIndexes = nil, nil
+	}
+	clear(b.lastIndexes)
+	clear(b.idIndexes)
 	clear(b.events)
 	clear(b.outcomes)
 	b.events, b.outcomes, b.mergeRecords = b.events[:0], b.outcomes[:0], nil
@@ -100,14 +157,15 @@ func (b *batch) reset() {
 }
 
 func (b *batch) evaluateEntry(entry *core.Entry) error {
+	b.state.format = max(b.state.format, entry.Format)
 	b.entryTime = clampCommitTime(entry.Time, b.state.commitTime)
 	if b.state.ownEnd == 0 {
 		if entry.RealmID == "" {
-			return fmt.Errorf("%w: the first entry has no realm ID", codec.ErrMalformed)
+			return fmt.Errorf("%w: the first entry has no realm ID", bincodec.ErrMalformed)
 		}
 		first := newIncarnationEvent(b.realm, Incarnation{ID: entry.RealmID}, 0, b.entryTime, 0)
 		b.events = append(b.events, first)
-		b.registerLastEvent(new(b.own.NewLookup(first.Stream, first.ID)))
+		b.registerLastEvent()
 	}
 	var decoded [][]api.StreamAppend
 	for index, command := range entry.Commands {
@@ -135,7 +193,8 @@ func (b *batch) evaluateEntry(entry *core.Entry) error {
 
 // clampCommitTime returns now at the precision of the log, but not before previous.
 func clampCommitTime(now, previous time.Time) time.Time {
-	if now = now.UTC().Truncate(eventlog.TimePrecision); now.After(previous) {
+	now = now.UTC().Truncate(eventlog.TimePrecision)
+	if now.After(previous) {
 		return now
 	}
 	return previous
@@ -143,25 +202,41 @@ func clampCommitTime(now, previous time.Time) time.Time {
 
 func (b *batch) evaluateCommand(command []byte, result *outcome) error {
 	if len(command) == 0 {
-		return fmt.Errorf("%w: empty command", codec.ErrMalformed)
+		return fmt.Errorf("%w: empty command", bincodec.ErrMalformed)
 	}
 	if command[0] == commandAppend {
 		return b.evaluateAppend(result)
 	}
-	reader := codec.NewReader(command[1:])
+	reader := bincodec.NewReader(command[1:])
 	switch command[0] {
 	case commandWatermarks:
-		b.applyWatermarks(codec.ReadList(reader, readWatermark))
+		b.applyWatermarks(bincodec.ReadList(reader, readWatermark))
+	case commandPlacedWatermarks:
+		b.applyWatermarks(bincodec.ReadList(reader, readPlacedWatermark))
+	case commandCopysets:
+		b.applyCopysets(reader)
+	case commandDeletionFence:
+		b.state.deletionEpoch++
+	case commandDraining:
+		b.applyDraining(reader.Text(), reader.Bool())
+	case commandRelocation:
+		b.applyRelocation(reader)
 	case commandFork:
 		b.applyFork(reader.Text(), reader.Uvarint(), reader.Text(), ReadLineage(reader))
 	case commandFence:
 		result.refusal = b.applyFence(reader.Text(), reader.Uvarint(), readFence(reader))
 	case commandResolveFork:
 		result.refusal = b.applyResolveFork(reader.Text(), reader.Uvarint(), readRealm(reader), event.ReadMark(reader))
+	case commandAcceptances:
+		b.applyAcceptances(bincodec.ReadList(reader, readAcceptance))
+	case commandArchived, commandRelease, commandUpstreamArchived, commandRetirement:
+		b.applyArchiveCommand(command[0], reader)
+	case commandFloor:
+		b.applyFloors(reader)
 	case commandDiskState:
 		b.applyDiskState(reader.Text(), reader.Bool())
 	default:
-		return fmt.Errorf("%w: command kind %d", codec.ErrNewerFormat, command[0])
+		return fmt.Errorf("%w: command kind %d", bincodec.ErrNewerFormat, command[0])
 	}
 	return reader.Finish()
 }

@@ -7,17 +7,20 @@ import (
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
 // streamState is the state of a stream before the append being evaluated.
 type streamState struct {
-	storage.Head
+	indexedlog.Head
 	// isInBatch is true if the batch has events of the stream.
 	isInBatch bool
 	// lookups is parallel to the new events for the stream.
-	lookups []storage.Lookup
+	lookups []indexedlog.Lookup
 }
+
+// eventKey identifies an event by its stream and its api.CanonicalEventID.
+type eventKey struct{ stream, id string }
 
 // evaluateAppend checks the event IDs of b.appends, then the seals and expected
 // versions, and adds the events to the batch if all checks pass.
@@ -36,6 +39,10 @@ func (b *batch) evaluateAppend(result *outcome) error {
 	if !isAccepted && result.proposal == nil {
 		return nil
 	}
+	if expiredIndex, err := b.findExpiredPart(); expiredIndex >= 0 {
+		result.refusal = newExpiredError(b.appends[expiredIndex].Stream)
+		return err
+	}
 	hasOverlap, err := b.hasStoredID()
 	switch {
 	case err != nil:
@@ -51,7 +58,7 @@ func (b *batch) evaluateAppend(result *outcome) error {
 	return nil
 }
 
-func acceptsAppend(head storage.Head, part *api.StreamAppend) bool {
+func acceptsAppend(head indexedlog.Head, part *api.StreamAppend) bool {
 	if head.Sealed && len(part.Events) > 0 {
 		return false
 	}
@@ -62,31 +69,29 @@ func acceptsAppend(head storage.Head, part *api.StreamAppend) bool {
 // readStreamState takes the lookups of part, which must be the next part of the lookahead.
 func (b *batch) readStreamState(part *api.StreamAppend) (current streamState, err error) {
 	current.lookups, b.lookups = b.lookups[:countLookups(part)], b.lookups[countLookups(part):]
-	lastIndex := b.lastEvents.findIndex(current.lookups[0].StreamHash, func(index int) bool { return b.events[index].Stream == part.Stream })
-	switch current.isInBatch = lastIndex >= 0; {
+	lastIndex, isInBatch := b.lastIndexes[part.Stream]
+	current.isInBatch = isInBatch
+	switch {
 	case current.isInBatch:
-		current.Head = storage.Head{Version: b.events[lastIndex].Version, Sealed: b.events[lastIndex].Seal}
+		current.Head = indexedlog.Head{Version: b.events[lastIndex].Version, Sealed: b.events[lastIndex].Seal}
 	case current.lookups[0].HasHead:
 		current.Head = current.lookups[0].Head
 	default:
-		current.Head, err = b.own.Head(part.Stream, b.storedEnd)
+		current.Head, err = b.own.FindRetainedHead(b.deleted, part.Stream, b.storedEnd)
 	}
 	return current, err
 }
 
 // findEvent returns the applied event of stream with the given ID, or nil.
-func (b *batch) findEvent(stream, id string, lookup *storage.Lookup) (*api.Event, error) {
-	isMatch := func(index int) bool {
-		return b.events[index].Stream == stream && api.CanonicalEventID(b.events[index].ID) == api.CanonicalEventID(id)
-	}
-	if index := b.eventIDs.findIndex(lookup.IDHash, isMatch); index >= 0 {
+func (b *batch) findEvent(stream, id string, lookup *indexedlog.Lookup) (*api.Event, error) {
+	if index, isInBatch := b.idIndexes[eventKey{stream, api.CanonicalEventID(id)}]; isInBatch {
 		return &b.events[index], nil
 	}
 	if lookup.IsIDAbsent {
 		return nil, nil
 	}
-	stored, found, err := b.own.FindEvent(stream, id)
-	if err != nil || !found || stored.Position > b.storedEnd {
+	stored, found, err := b.own.FindEventUpTo(stream, id, b.storedEnd)
+	if err != nil || !found {
 		return nil, err
 	}
 	return new(stored), nil
@@ -124,7 +129,7 @@ func (b *batch) addAppend(result *outcome) {
 			added := &b.events[len(b.events)-1]
 			added.NewEvent = part.Events[index]
 			added.Stream, added.Version, added.Position, added.Time = part.Stream, answer.LastVersion, answer.Position, b.entryTime
-			b.registerLastEvent(&b.streams[partIndex].lookups[index])
+			b.registerLastEvent()
 		}
 		if result.proposal != nil {
 			result.results[partIndex] = answer
@@ -145,12 +150,15 @@ func (b *batch) allocateResults(count int) (results []api.AppendResult) {
 	return results
 }
 
-// registerLastEvent adds the last item of b.events, whose hashes lookup has, to the tables and the state.
-func (b *batch) registerLastEvent(lookup *storage.Lookup) {
+// registerLastEvent adds the last item of b.events to the maps and the state.
+func (b *batch) registerLastEvent() {
 	lastIndex := len(b.events) - 1
 	added := &b.events[lastIndex]
-	b.lastEvents.putIndex(lookup.StreamHash, lastIndex, func(index int) bool { return b.events[index].Stream == added.Stream })
-	b.eventIDs.putIndex(lookup.IDHash, lastIndex, matchNothing)
+	if b.lastIndexes == nil {
+		b.lastIndexes, b.idIndexes = map[string]int{}, map[eventKey]int{}
+	}
+	b.lastIndexes[added.Stream] = lastIndex
+	b.idIndexes[eventKey{added.Stream, api.CanonicalEventID(added.ID)}] = lastIndex
 	b.state.ownEnd, b.state.commitTime = added.Position, added.Time
 }
 

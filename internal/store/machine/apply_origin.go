@@ -6,6 +6,8 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/checkpoint"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
@@ -35,7 +37,13 @@ func (b *batch) applyWatermarks(watermarks []Watermark) {
 	var runs []mergelog.Run
 	for _, watermark := range watermarks {
 		history, source := b.editHistory(watermark.Origin, watermark.Generation)
-		if history == nil || history.Fork != "" || history.Watermark != watermark.Previous || watermark.Mark.Position <= watermark.Previous.Position {
+		if history == nil || history.Watermark != watermark.Previous || history.Placement.Epoch != watermark.Epoch {
+			continue
+		}
+		if history.Placement.Next != nil {
+			history.Placement = history.Placement.OpenNext()
+		}
+		if history.Fork != "" || watermark.Mark.Position <= watermark.Previous.Position {
 			continue
 		}
 		// Base can move only while none of the history's events is merged.
@@ -54,7 +62,13 @@ func (b *batch) applyWatermarks(watermarks []Watermark) {
 }
 
 func (b *batch) applyFork(origin string, generation uint64, description string, remote Lineage) {
-	if history, _ := b.editHistory(origin, generation); history != nil && history.Fork == "" && !history.IsFenced(remote) {
+	history, _ := b.editHistory(origin, generation)
+	if history == nil || history.IsFenced(remote) {
+		return
+	}
+	// A resolution continues with the source that conflicted last.
+	replacesFork := b.state.format >= format.V2 && history.CanResume() && len(remote) > 0
+	if history.Fork == "" || replacesFork {
 		history.Fork, history.ForkLineage = cmp.Or(description, "the source has a conflicting history"), remote
 	}
 }
@@ -86,10 +100,18 @@ func (b *batch) applyResolveFork(origin string, generation uint64, archive strin
 	if history == nil || history.Fork == "" || base.Position > history.Watermark.Position {
 		return newMirrorChangedError(origin)
 	}
+	if base.Position <= history.Deleted.Floor.Position {
+		// No node can copy a deleted prefix.
+		base = event.Mark{}
+	}
 	sharedFences := slices.DeleteFunc(slices.Clone(history.Fences), func(fence Fence) bool { return fence.Parent.Position >= base.Position })
-	history.Name = archive
+	history.Name, history.Placement.Next = archive, nil
+	var deleted checkpoint.Root
+	if base.Position > history.Deleted.Floor.Position {
+		deleted = history.Deleted
+	}
 	b.state.histories = append(b.state.histories, History{
-		Origin: Origin{Realm: origin, Number: history.Number + 1, Watermark: base, Generation: generation + 1, Fences: sharedFences},
+		Origin: Origin{Realm: origin, Number: history.Number + 1, Watermark: base, Generation: generation + 1, Fences: sharedFences, Deleted: deleted},
 		Name:   origin, Base: base,
 	})
 	return nil
@@ -110,8 +132,14 @@ func newMirrorChangedError(origin string) error {
 }
 
 func (b *batch) applyDiskState(node string, isFull bool) {
-	b.state.fullNodes = slices.DeleteFunc(slices.Clone(b.state.fullNodes), func(name string) bool { return name == node })
-	if isFull {
-		b.state.fullNodes = append(b.state.fullNodes, node)
+	b.state.fullNodes = setMembership(b.state.fullNodes, node, isFull)
+}
+
+// setMembership returns a copy of names that has name only if isMember is true.
+func setMembership(names []string, name string, isMember bool) []string {
+	names = slices.DeleteFunc(slices.Clone(names), func(other string) bool { return other == name })
+	if isMember {
+		names = append(names, name)
 	}
+	return names
 }

@@ -10,17 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
-	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/event/workload"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
-	"github.com/kolvana/realmlog/internal/vfs"
-	"github.com/kolvana/realmlog/internal/workload"
 )
 
 // openOnDisk returns a node with the default resources and background index maintenance.
 func openOnDisk(b *testing.B) *machinetest.Node {
-	resources := storage.NewResources(storage.ResourceOptions{EncodeInBackground: true})
+	resources := indexedlog.NewResources(indexedlog.ResourceOptions{EncodeInBackground: true})
 	node := machinetest.Open(b, machine.Config{FS: &vfs.OS{}, Directory: b.TempDir(), Realm: ownRealm, Resources: resources})
 	ctx, cancel := context.WithCancel(b.Context())
 	var maintenance sync.WaitGroup
@@ -63,7 +63,8 @@ func generateEntries(appendCount, batchSize int, isProposer bool) (entries []cor
 			Events: []api.NewEvent{workload.NewSensorEvent(random, sensor, entry.Time)},
 		}})
 		versions[sensor]++
-		if entry.Commands = append(entry.Commands, command); isProposer {
+		entry.Commands = append(entry.Commands, command)
+		if isProposer {
 			entry.Proposals = append(entry.Proposals, machine.NewProposal(command, func([]api.AppendResult, error) {}))
 		}
 	}

@@ -5,9 +5,10 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
 )
 
 // The first byte of a command is its kind. A changed encoding gets a new kind.
@@ -18,19 +19,44 @@ const (
 	commandFence
 	commandResolveFork
 	commandDiskState
+	commandAcceptances
+	commandPlacedWatermarks
+	commandCopysets
+	commandRelocation
+	commandDraining
+	commandDeletionFence
+	commandArchived
+	commandRelease
+	commandUpstreamArchived
+	commandRetirement
+	commandFloor
 )
+
+// firstV2Command is the lowest kind that requires format.V2.
+const firstV2Command = commandDiskState + 1
+
+// CheckCommandFormat refuses command if a member of the realm might be unable to apply it.
+func (v *View) CheckCommandFormat(command []byte) error {
+	if command[0] >= firstV2Command && v.state.format < format.V2 {
+		return api.Errorf(api.CodeFailedPrecondition, "the request needs format version %d, but realm %q has version %d; upgrade every node that `realmlog status` lists",
+			format.V2, v.machine.realm, v.state.format)
+	}
+	return nil
+}
 
 // Proposal is a command with the receiver of its outcome. It implements consensus.Proposal.
 type Proposal struct {
-	command []byte
-	tag     uint64
-	done    event.OutcomeHandler
+	command  []byte
+	tag      uint64
+	done     event.OutcomeHandler
+	priority event.Priority
+	caller   event.Caller
 }
 
 // NewProposal returns a proposal of command. The Machine calls done after the
 // effects of command are readable. Only an append has results.
 func NewProposal(command []byte, done api.AppendCallback) *Proposal {
-	return &Proposal{command: command, done: event.IgnoreTag(done)}
+	return &Proposal{command: command, done: event.IgnoreTag(done), priority: event.PriorityControl}
 }
 
 // NewAppendProposals returns a proposal for each request, which ValidateAppend must
@@ -43,7 +69,10 @@ func NewAppendProposals(requests []event.AppendRequest, done event.OutcomeHandle
 	buffer, storage, proposals := make([]byte, 0, byteCount), make([]Proposal, len(requests)), make([]core.Proposal, len(requests))
 	for index, request := range requests {
 		command := encodeAppendInto(buffer, request.Appends)
-		storage[index] = Proposal{command: slices.Clip(command), tag: request.Tag, done: done}
+		storage[index] = Proposal{command: slices.Clip(command), tag: request.Tag, done: done, priority: request.Priority, caller: request.Caller}
+		if event.IsControlAppend(request.Appends) {
+			storage[index].priority = event.PriorityControl
+		}
 		proposals[index], buffer = &storage[index], command[len(command):]
 	}
 	return proposals
@@ -51,6 +80,12 @@ func NewAppendProposals(requests []event.AppendRequest, done event.OutcomeHandle
 
 // Command implements consensus.Proposal.
 func (p *Proposal) Command() []byte { return p.command }
+
+// Priority implements core.RankedProposal.
+func (p *Proposal) Priority() event.Priority { return p.priority }
+
+// IsAbandoned implements core.RankedProposal.
+func (p *Proposal) IsAbandoned() bool { return p.caller != nil && p.caller.Err() != nil }
 
 // Fail implements consensus.Proposal.
 func (p *Proposal) Fail(err error) { p.done(p.tag, nil, err) }
@@ -100,17 +135,30 @@ func ValidateAppend(realm string, appends []api.StreamAppend) error {
 
 // EncodeWatermarks returns the command that applies each watermark whose conditions hold.
 func EncodeWatermarks(watermarks []Watermark) []byte {
-	return codec.AppendList([]byte{commandWatermarks}, watermarks, func(buffer []byte, watermark Watermark) []byte {
+	kind := commandWatermarks
+	if slices.ContainsFunc(watermarks, func(watermark Watermark) bool { return watermark.Epoch > 0 }) {
+		kind = commandPlacedWatermarks
+	}
+	return bincodec.AppendList([]byte{kind}, watermarks, func(buffer []byte, watermark Watermark) []byte {
+		if kind == commandPlacedWatermarks {
+			buffer = binary.AppendUvarint(buffer, watermark.Epoch)
+		}
 		buffer = appendOriginHeader(buffer, watermark.Origin, watermark.Generation)
 		buffer = event.AppendMark(event.AppendMark(buffer, watermark.Previous), watermark.Mark)
 		if watermark.shared.Position == 0 {
-			return codec.AppendBool(buffer, false)
+			return bincodec.AppendBool(buffer, false)
 		}
-		return event.AppendMark(codec.AppendBool(buffer, true), watermark.shared)
+		return event.AppendMark(bincodec.AppendBool(buffer, true), watermark.shared)
 	})
 }
 
-func readWatermark(reader *codec.Reader) Watermark {
+func readPlacedWatermark(reader *bincodec.Reader) Watermark {
+	epoch, watermark := reader.Uvarint(), readWatermark(reader)
+	watermark.Epoch = epoch
+	return watermark
+}
+
+func readWatermark(reader *bincodec.Reader) Watermark {
 	watermark := Watermark{Origin: reader.Text(), Generation: reader.Uvarint(), Previous: event.ReadMark(reader), Mark: event.ReadMark(reader)}
 	if reader.Bool() {
 		watermark.shared = event.ReadMark(reader)
@@ -124,7 +172,7 @@ func readWatermark(reader *codec.Reader) Watermark {
 // EncodeFork returns the command that stops the mirror of origin, which
 // conflicts with a source of lineage remote. It has no effect in another generation.
 func EncodeFork(origin string, generation uint64, description string, remote Lineage) []byte {
-	return remote.Append(codec.AppendBytes(appendOriginHeader([]byte{commandFork}, origin, generation), description))
+	return remote.Append(bincodec.AppendBytes(appendOriginHeader([]byte{commandFork}, origin, generation), description))
 }
 
 func encodeFence(origin Origin, fence Fence) []byte {
@@ -133,14 +181,14 @@ func encodeFence(origin Origin, fence Fence) []byte {
 
 func encodeResolveFork(origin Origin, archive string, base event.Mark) []byte {
 	buffer := appendOriginHeader([]byte{commandResolveFork}, origin.Realm, origin.Generation)
-	return event.AppendMark(codec.AppendBytes(buffer, archive), base)
+	return event.AppendMark(bincodec.AppendBytes(buffer, archive), base)
 }
 
 // EncodeDiskState returns the command that records whether the disk of node is nearly full.
 func EncodeDiskState(node string, isFull bool) []byte {
-	return codec.AppendBool(codec.AppendBytes([]byte{commandDiskState}, node), isFull)
+	return bincodec.AppendBool(bincodec.AppendBytes([]byte{commandDiskState}, node), isFull)
 }
 
 func appendOriginHeader(buffer []byte, origin string, generation uint64) []byte {
-	return binary.AppendUvarint(codec.AppendBytes(buffer, origin), generation)
+	return binary.AppendUvarint(bincodec.AppendBytes(buffer, origin), generation)
 }

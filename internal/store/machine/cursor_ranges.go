@@ -3,15 +3,14 @@ package machine
 import (
 	"math"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 const (
-	// minOffsetStep exceeds the count of events of any order. Each restore raises the offset by
-	// less than two steps, so cursors stay below 2^53, exact in JavaScript, for 255 restores.
-	minOffsetStep = 1 << 44
+	// Each restore or resolved fork raises the offset by less than two steps,
+	// so cursors stay below 2^53, exact in JavaScript, for 255 of them.
+	minOffsetStep = history.MinOffsetStep
 	// unboundedIndex ends the range of the current incarnation.
 	unboundedIndex = math.MaxUint64
 )
@@ -35,15 +34,30 @@ type cursorRange struct {
 type cursorRanges []cursorRange
 
 // newCursorRanges returns the ranges for the positions of a log: one for its first incarnation, and one for each restore.
-func newCursorRanges(restores []Incarnation) cursorRanges {
+func newCursorRanges(restores history.Lineage) cursorRanges {
 	ranges := cursorRanges{{window: window{last: unboundedIndex}}}
 	for index, restore := range restores {
-		parent := api.Cursor(restore.Parent.Position)
-		offset := ranges[index].offset + minOffsetStep + api.Cursor(xxh3.HashString(restore.ID)%minOffsetStep)
+		parent := api.Cursor(restore.First - 1)
+		offset := ranges[index].offset + deriveOffset(history.ExtractHash(restore.ID))
 		ranges[index].last = parent
 		ranges = append(ranges, cursorRange{offset, window{after: parent, last: unboundedIndex}})
 	}
 	return ranges
+}
+
+func deriveOffset(hash uint64) api.Cursor { return minOffsetStep + api.Cursor(hash%minOffsetStep) }
+
+// shiftFrom returns a copy of c in which the cursors from firstIndex on are higher by offset.
+func (c cursorRanges) shiftFrom(firstIndex, offset api.Cursor) (shifted cursorRanges) {
+	for _, part := range c {
+		if part.after < firstIndex {
+			shifted = append(shifted, cursorRange{part.offset, window{after: part.after, last: min(part.last, firstIndex-1)}})
+		}
+		if part.last >= firstIndex {
+			shifted = append(shifted, cursorRange{part.offset + offset, window{after: max(part.after, firstIndex-1), last: part.last}})
+		}
+	}
+	return shifted
 }
 
 // encodeIndex returns the cursor of index. Where ranges overlap, the first one applies.

@@ -14,14 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
+	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
-	"github.com/kolvana/realmlog/internal/transfer"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 var segmentPath = filepath.Join(machinetest.Directory, machine.MirrorsDirectory, "site.0", "00000000000000000001.seg")
@@ -82,13 +82,13 @@ func TestDamageAcrossTheWatermarkIsDiscarded(t *testing.T) {
 		isVerified             bool
 		expectedFirstError     error
 	}{
-		"range contains the watermark":    {watermark: 11, expectedEnd: 0, expectedFirstError: codec.ErrCorrupt},
+		"range contains the watermark":    {watermark: 11, expectedEnd: 0, expectedFirstError: bincodec.ErrCorrupt},
 		"range is below the watermark":    {watermark: 1100, expectedEnd: 1100},
 		"range overlaps the verified end": {watermark: 11, isVerified: true, expectedEnd: 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewMemory()
-			uncached := storage.NewResources(storage.ResourceOptions{BlockCacheBytes: 1})
+			uncached := indexedlog.NewResources(indexedlog.ResourceOptions{BlockCacheBytes: 1})
 			hq := machinetest.Open(t, machine.Config{Realm: ownRealm, FS: fs, Resources: uncached})
 			hq.Receive(site, 1100)
 			log, err := hq.MirrorLog("site")
@@ -97,7 +97,7 @@ func TestDamageAcrossTheWatermarkIsDiscarded(t *testing.T) {
 			require.NoError(t, err)
 			hq.CommitWatermark(site, scenario.watermark)
 			if scenario.isVerified {
-				require.True(t, hq.CheckMirror("site").Whole)
+				require.True(t, hq.CheckMirror("site").CaughtUp)
 			}
 			eventlogtest.FlipBit(t, fs, segmentPath, 100)
 			require.NotEmpty(t, eventlogtest.FindDamage(t, log.EventLog()))
@@ -110,12 +110,12 @@ func TestDamageAcrossTheWatermarkIsDiscarded(t *testing.T) {
 			if log.End() < scenario.watermark {
 				hq.Receive(site, scenario.watermark)
 			}
-			require.True(t, hq.CheckMirror("site").Whole)
+			require.True(t, hq.CheckMirror("site").CaughtUp)
 		})
 	}
 }
 
-func TestReadDuringTheDiscardOfVerifiedEventsIsWholeOrBlocked(t *testing.T) {
+func TestReadDuringTheDiscardOfVerifiedEventsIsCompleteOrBlocked(t *testing.T) {
 	const watermark = 1000
 	site := machinetest.NewRealm(t, "site", 100)
 	acrossBlocks := api.StreamAppend{Stream: "site/damaged", ExpectedVersion: api.NoStream}
@@ -185,12 +185,12 @@ func TestDamageAcrossTheEndOfAnArchiveIsFetchedAgain(t *testing.T) {
 	require.NotEmpty(t, eventlogtest.FindDamage(t, log.EventLog()))
 
 	require.NoError(t, hq.FillArchive(t.Context(), &hq.View().Histories()[0]))
-	require.NoError(t, hq.View().CheckMirrorsWhole())
+	require.NoError(t, hq.View().CheckMirrorsCaughtUp())
 }
 
 func TestInstallKeepsTheOwnLogAfterOneFailedRead(t *testing.T) {
 	fs := vfs.NewMemory()
-	uncached := storage.NewResources(storage.ResourceOptions{BlockCacheBytes: 1})
+	uncached := indexedlog.NewResources(indexedlog.ResourceOptions{BlockCacheBytes: 1})
 	node := machinetest.Open(t, machine.Config{Realm: ownRealm, FS: fs, Resources: uncached, Fetch: func(context.Context, string, transfer.Sink, event.Mark) error {
 		return errors.New("no peer is reachable")
 	}})

@@ -8,19 +8,20 @@ import (
 	"log/slog"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
-	"github.com/kolvana/realmlog/internal/transfer"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 )
 
-// WritableLog is what *eventlog.Log and *storage.Log have in common.
+// WritableLog is what *eventlog.Log and *indexedlog.Log have in common.
 type WritableLog interface {
 	transfer.Sink
 	Append(events []api.Event) error
 	ReadBlock(position api.Position, columns eventlog.Columns) (*eventlog.Block, error)
 	Contains(mark event.Mark) bool
 	ConfirmDamage(positions eventlog.Range) ([]eventlog.Range, error)
+	SkipTo(boundary event.Mark) error
 	Truncate(after api.Position) error
 	Sync() (api.Position, error)
 }
@@ -31,12 +32,13 @@ func (m *Machine) fillLog(ctx context.Context, name string, log WritableLog, tru
 	for ctx.Err() == nil {
 		position := min(log.End(), target.Position)
 		local, err := log.MarkAt(position)
+		isDamaged := errors.Is(err, bincodec.ErrCorrupt)
 		var keep api.Position
 		if position > trusted {
 			keep = trusted
 		}
 		switch {
-		case errors.Is(err, codec.ErrCorrupt):
+		case isDamaged:
 			start, err := findDamageStart(log, position)
 			if err != nil {
 				return err
@@ -50,11 +52,17 @@ func (m *Machine) fillLog(ctx context.Context, name string, log WritableLog, tru
 		case local == target:
 			return nil
 		case position < target.Position:
-			if err = m.config.Fetch(ctx, name, &syncingSink{WritableLog: log}, target); err == nil {
+			err = m.config.Fetch(ctx, name, &syncingSink{WritableLog: log}, target)
+			if err == nil {
 				continue
 			}
 			if _, isFork := errors.AsType[*transfer.ForkError](err); !isFork || position == 0 {
 				return fmt.Errorf("fetch log %s up to %v: %w", name, target, err)
+			}
+		}
+		if !isDamaged {
+			if err := m.announceDiscard(log, keep); err != nil {
+				return err
 			}
 		}
 		slog.Warn("truncating a log that does not lead to the committed mark", "log", name, "end", log.End(), "keep", keep, "mark", target)
@@ -76,7 +84,8 @@ type syncingSink struct {
 
 func (s *syncingSink) AppendBlock(raw []byte, verifyChain bool) error {
 	err := s.WritableLog.AppendBlock(raw, verifyChain)
-	if s.unsyncedBytes += len(raw); err == nil && s.unsyncedBytes >= maxUnsyncedBytes {
+	s.unsyncedBytes += len(raw)
+	if err == nil && s.unsyncedBytes >= maxUnsyncedBytes {
 		s.unsyncedBytes = 0
 		_, err = s.Sync()
 	}
@@ -95,7 +104,13 @@ func findDamageStart(log WritableLog, position api.Position) (api.Position, erro
 }
 
 // appendMissing makes log hold events, of which it may hold a prefix already.
-func appendMissing(log WritableLog, events []api.Event) error {
+func (m *Machine) appendMissing(log WritableLog, events []api.Event) error {
+	if len(events) > 0 && events[0].Position == 1 && log == m.merge && m.hasMergeGapAfter(event.Mark{}) {
+		// An abandoned restore or snapshot has skipped these records.
+		if err := log.Truncate(0); err != nil {
+			return err
+		}
+	}
 	for len(events) > 0 && events[0].Position <= log.End() {
 		block, err := log.ReadBlock(events[0].Position, eventlog.AllColumns)
 		if err != nil {
@@ -104,6 +119,9 @@ func appendMissing(log WritableLog, events []api.Event) error {
 		for index := int(events[0].Position - block.First()); index < block.Len() && len(events) > 0; index++ {
 			if stored := block.Event(index); !isSameEvent(&stored, &events[0]) {
 				slog.Warn("truncating events that differ from the committed ones", "stream", stored.Stream, "first", stored.Position, "last", log.End())
+				if err := m.announceDiscard(log, stored.Position-1); err != nil {
+					return err
+				}
 				if err := log.Truncate(stored.Position - 1); err != nil {
 					return err
 				}

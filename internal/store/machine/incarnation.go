@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
 // The stream REALM/$realm has one event per incarnation, whose ID is the incarnation's ID.
@@ -52,7 +52,7 @@ func newIncarnationEvent(realm string, incarnation Incarnation, version api.Vers
 func parseIncarnationEvent(stored api.Event) (Incarnation, error) {
 	var data incarnationData
 	if err := json.Unmarshal(stored.Data, &data); err != nil {
-		return Incarnation{}, fmt.Errorf("%w: event %d of stream %s: %w", codec.ErrMalformed, stored.Version, stored.Stream, err)
+		return Incarnation{}, fmt.Errorf("%w: event %d of stream %s: %w", bincodec.ErrMalformed, stored.Version, stored.Stream, err)
 	}
 	incarnation := Incarnation{ID: strings.Clone(stored.ID), ParentID: data.ParentIncarnationID, Parent: event.Mark{Position: stored.Position - 1}}
 	hash, err := hex.DecodeString(data.ParentHash)
@@ -61,32 +61,43 @@ func parseIncarnationEvent(stored api.Event) (Incarnation, error) {
 }
 
 // readMergedCount returns the MergedCount of the RealmRestored event at position.
-func readMergedCount(log *storage.Log, position api.Position) (api.Cursor, error) {
+func readMergedCount(log *indexedlog.Log, realm string, position api.Position) (api.Cursor, error) {
 	var data incarnationData
-	stored, err := readEvent(log, position)
-	if err == nil {
-		err = json.Unmarshal(stored.Data, &data)
+	page, err := log.ReadStream(api.ReadStreamRequest{Stream: realm + realmStreamSuffix, Backward: true, Limit: 1}, position)
+	if len(page.Events) > 0 {
+		err = json.Unmarshal(page.Events[0].Data, &data)
 	}
 	return data.MergedCount, err
 }
 
 // loadLineage returns the lineage of the log of realm up to position limit.
-func loadLineage(log *storage.Log, realm string, limit api.Position) (Lineage, error) {
+func loadLineage(log *indexedlog.Log, realm string, limit api.Position) (Lineage, error) {
 	return loadIncarnations(log, realm, 0, limit)
 }
 
 // loadIncarnations is loadLineage without the incarnations before index first.
-func loadIncarnations(log *storage.Log, realm string, first api.Version, limit api.Position) ([]Incarnation, error) {
+func loadIncarnations(log *indexedlog.Log, realm string, first api.Version, limit api.Position) ([]Incarnation, error) {
 	if limit == 0 {
 		return nil, nil
+	}
+	if prefix, canDelete := log.Locator().(deletedPrefix); canDelete {
+		if archived := prefix.describeDeletedPrefix(); archived.Mark.Position > 0 {
+			lineage, err := extendLineage(log, realm, archived.Lineage, archived.Mark.Position, limit)
+			return lineage[min(int(first), len(lineage)):], err
+		}
 	}
 	page, err := log.ReadStream(api.ReadStreamRequest{Stream: realm + realmStreamSuffix, From: new(first), Limit: api.MaxPageEvents}, limit)
 	if err != nil {
 		return nil, err
 	}
-	lineage := make(Lineage, len(page.Events))
-	for index, stored := range page.Events {
-		if lineage[index], err = parseIncarnationEvent(stored); err != nil {
+	return parseIncarnationEvents(page.Events)
+}
+
+func parseIncarnationEvents(events []api.Event) (lineage Lineage, err error) {
+	lineage = make(Lineage, len(events))
+	for index, stored := range events {
+		lineage[index], err = parseIncarnationEvent(stored)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -114,7 +125,7 @@ func findSharedEnd(local, remote Lineage) api.Position {
 // planIncarnation returns the start of incarnation id after parent, which is a
 // mark of log. It keeps the commit time of parent: the realm has no clock yet, and
 // another one that is ahead would hold up all later commit times.
-func planIncarnation(log *storage.Log, realm string, parent event.Mark, id string) (Fence, error) {
+func planIncarnation(log *indexedlog.Log, realm string, parent event.Mark, id string) (Fence, error) {
 	lineage, err := loadLineage(log, realm, parent.Position)
 	if err != nil {
 		return Fence{}, err
@@ -131,7 +142,7 @@ func planIncarnation(log *storage.Log, realm string, parent event.Mark, id strin
 }
 
 // appendRestoredEvent appends the RealmRestored event of fence to log, which must end at fence.Parent.
-func appendRestoredEvent(log *storage.Log, realm string, fence Fence, mergedCount api.Cursor) error {
+func appendRestoredEvent(log *indexedlog.Log, realm string, fence Fence, mergedCount api.Cursor) error {
 	head, err := log.Head(realm+realmStreamSuffix, fence.Parent.Position)
 	if err != nil {
 		return err

@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
 // Subdirectories of Config.Directory.
@@ -24,7 +24,7 @@ type Log struct {
 	Name, PeerName string
 	Events         *eventlog.Log
 	// Indexed is nil for the merge log.
-	Indexed *storage.Log
+	Indexed *indexedlog.Log
 	// History is nil for the own log and the merge log.
 	History *History
 	// Committed is the applied end or the watermark. A mirror may be shorter.
@@ -43,15 +43,23 @@ func (l Log) Writable() WritableLog {
 // error it returns those that could be opened.
 func (v *View) OpenLogs() ([]Log, error) { return v.machine.openLogs(&v.state) }
 
-func (m *Machine) openLogs(current *state) (logs []Log, err error) {
-	logs = []Log{
+// LocalLogs returns the own log and the merge log.
+func (v *View) LocalLogs() []Log { return v.machine.listLocalLogs(&v.state) }
+
+func (m *Machine) listLocalLogs(current *state) []Log {
+	return []Log{
 		{Name: m.realm, PeerName: m.realm, Events: m.own.EventLog(), Indexed: m.own, Committed: current.ownEnd},
 		{Name: MergeLogName, PeerName: MergeLogName, Events: m.merge, Committed: current.mergeTip.End},
 	}
+}
+
+func (m *Machine) openLogs(current *state) (logs []Log, err error) {
+	logs = m.listLocalLogs(current)
 	for index := range current.histories {
 		history := &current.histories[index]
 		log, openErr := m.OpenHistory(history)
-		if err = errors.Join(err, openErr); openErr == nil {
+		err = errors.Join(err, openErr)
+		if openErr == nil {
 			logs = append(logs, Log{
 				Name: history.Name, PeerName: history.LogName(), Events: log.EventLog(),
 				Indexed: log, History: history, Committed: history.Watermark.Position,

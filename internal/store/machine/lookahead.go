@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/prefetch"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/prefetch"
-	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
 const (
@@ -23,7 +23,7 @@ type lookahead struct {
 	// appends is parallel to the commands. It is empty for a command of another kind.
 	appends [lookaheadCount][]api.StreamAppend
 	// lookups has countLookups items for each part of each append.
-	lookups []storage.Lookup
+	lookups []indexedlog.Lookup
 	// usedCount is the count of leading appends that may refer to commands.
 	usedCount int
 }
@@ -33,7 +33,7 @@ func countLookups(part *api.StreamAppend) int { return max(1, len(part.Events)) 
 
 // load decodes a non-empty prefix of commands, looks up their streams and IDs in
 // log as of position limit, and returns their count.
-func (l *lookahead) load(commands [][]byte, log *storage.Log, limit api.Position) (count int, err error) {
+func (l *lookahead) load(commands [][]byte, log *indexedlog.Log, limit api.Position) (count int, err error) {
 	l.lookups = slices.Delete(l.lookups, 0, len(l.lookups))
 	for ; count < min(len(commands), lookaheadCount) && len(l.lookups) < lookaheadCount; count++ {
 		if count+prefetchDistance < len(commands) {
@@ -53,7 +53,7 @@ func (l *lookahead) load(commands [][]byte, log *storage.Log, limit api.Position
 	return count, nil
 }
 
-func (l *lookahead) addLookups(part *api.StreamAppend, log *storage.Log) {
+func (l *lookahead) addLookups(part *api.StreamAppend, log *indexedlog.Log) {
 	if len(part.Events) == 0 {
 		l.lookups = append(l.lookups, log.NewLookup(part.Stream, ""))
 	}
@@ -72,7 +72,8 @@ func (l *lookahead) reset() {
 		parts[0].Stream = ""
 		clear(parts[0].Events[:cap(parts[0].Events)])
 	}
-	if l.lookups, l.usedCount = slices.Delete(l.lookups, 0, len(l.lookups)), 0; cap(l.lookups) > maxRetainedEvents {
+	l.lookups, l.usedCount = slices.Delete(l.lookups, 0, len(l.lookups)), 0
+	if cap(l.lookups) > maxRetainedEvents {
 		l.lookups = nil
 	}
 }

@@ -12,27 +12,45 @@ import (
 	"sync/atomic"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/log/archive"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/placement"
+	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
-	"github.com/kolvana/realmlog/internal/transfer"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // Config configures a Machine.
 type Config struct {
 	FS vfs.FS
 	// Directory belongs to the Machine alone.
-	Directory string
-	Realm     string
+	Directory   string
+	Realm, Node string
 	// Resources is nil for the defaults.
-	Resources *storage.Resources
+	Resources *indexedlog.Resources
 	// Fetch extends sink up to target, from a peer whose log of that name holds
 	// target. It returns a *transfer.ForkError if sink has another history. Only Install calls it.
 	Fetch func(ctx context.Context, logName string, sink transfer.Sink, target event.Mark) error
+	// CallPeers returns the first successful result of ServeSegmentRequest on the other nodes of a copyset.
+	CallPeers func(nodes placement.Copyset, request []byte) ([]byte, error)
+	// Archive is nil for a node without one.
+	Archive *archive.Reader
+	// CallUplink, unless nil, returns the result of View.ServeUplinkRequest in a realm that mirrors this one.
+	CallUplink func(request []byte) ([]byte, error)
+	// HasNoUplink is true in a realm that dials no other. The exports of the realms that dial it do not apply to it.
+	HasNoUplink bool
+	// PaceRepair, unless nil, may block. It is called with the size of each piece that FillSegment copies.
+	PaceRepair func(byteCount int) error
+	// IsStorageNode reports whether the node is a member with api.Member.Storage. Nil means never.
+	IsStorageNode func() bool
 	// IsConfirmed reports whether the node has applied an entry of its current boot. Nil means always.
 	IsConfirmed func() bool
+	// BeforeDiscard, if set, is called before the own log loses its events after keep to another history. An error prevents that.
+	BeforeDiscard func(keep api.Position) error
 	// OnChange, if set, is called after each new View is published. It must not block.
 	OnChange func(Change)
 }
@@ -58,19 +76,35 @@ type Change struct {
 type Machine struct {
 	config Config
 	realm  string
-	own    *storage.Log
+	own    *indexedlog.Log
 	merge  *eventlog.Log
 	view   atomic.Pointer[View]
-	// founding caches the result of View.loadFounding.
-	founding atomic.Pointer[founding]
+	// readCache is the last result of View.loadReadCache.
+	readCache atomic.Pointer[readCache]
+
+	// exportLogs maps each *indexedlog.Log to its *export.Log.
+	exportLogs      sync.Map
+	uplinkResponses uplinkResponses
 
 	batch batch
+	// partialIndex is that of the last entry that a failed Apply has applied, or 0.
+	partialIndex core.RaftIndex
 	// needsInstall is true from the truncation of applied events until an Install completes.
 	needsInstall bool
 
-	// stagingMutex guards isFounded, and the logs until it is set.
-	stagingMutex sync.Mutex
-	isFounded    bool
+	// installedFloor is that of the last call of Install, and acceptedFloor the one that AcceptSnapshot has accepted since.
+	acceptedFloor, installedFloor atomic.Uint64
+	// hasNewFloor is true from an entry that raises the floor until the next Checkpoint.
+	hasNewFloor atomic.Bool
+	// abandonedManifest is the one for which Restore has returned core.ErrInstallIncomplete.
+	abandonedManifest []byte
+	// floorMutex guards recorded, and is held while files are deleted.
+	floorMutex sync.Mutex
+	recorded   state
+
+	// stagingMutex guards isBootstrapped, and the logs until it is set.
+	stagingMutex   sync.Mutex
+	isBootstrapped bool
 
 	// mutex guards mirrors and declaredOrigins.
 	mutex           sync.Mutex
@@ -83,14 +117,18 @@ type Machine struct {
 // Open opens or creates the logs in config.Directory. The state is empty until Restore.
 func Open(config Config) (*Machine, error) {
 	if config.Resources == nil {
-		config.Resources = storage.NewResources(storage.ResourceOptions{})
+		config.Resources = indexedlog.NewResources(indexedlog.ResourceOptions{})
 	}
-	own, err := storage.Open(config.FS, filepath.Join(config.Directory, OwnDirectory), storage.Options{Resources: config.Resources, IndexIDs: true})
+	locator := new(ownLocator)
+	own, err := indexedlog.Open(config.FS, filepath.Join(config.Directory, OwnDirectory), indexedlog.Options{
+		Resources: config.Resources, IndexIDs: true, Locator: locator, SplitSerial: model.SplitSerial,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open the own log: %w", err)
 	}
 	// The merge log has a cache of its own, so that a replay does not evict the blocks of its binary search.
-	merge, err := eventlog.Open(config.FS, filepath.Join(config.Directory, MergeDirectory), eventlog.Options{})
+	archivedMerge := new(mergeLocator)
+	merge, err := eventlog.Open(config.FS, filepath.Join(config.Directory, MergeDirectory), eventlog.Options{Remote: indexedlog.NewRemote(archivedMerge), SegmentBytes: config.Resources.SegmentBytes()})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the merge log: %w", err), own.Close())
 	}
@@ -100,6 +138,7 @@ func Open(config Config) (*Machine, error) {
 		mirrors: map[mirrorKey]*mirror{}, declaredOrigins: map[string]bool{},
 	}
 	m.view.Store(&View{machine: m, state: newEmptyState(), mergeReader: mergelog.NewReader(merge)})
+	locator.machine, archivedMerge.machine = m, m
 	return m, nil
 }
 
@@ -134,6 +173,7 @@ func (m *Machine) CheckWritable() error {
 func (m *Machine) View() *View { return m.view.Load() }
 
 func (m *Machine) publish(next state, mergeReader *mergelog.Reader, change Change) {
+	m.useCheckpoint(next.deleted)
 	m.view.Store(&View{machine: m, state: next, mergeReader: mergeReader})
 	if m.config.OnChange != nil {
 		m.config.OnChange(change)
@@ -141,7 +181,7 @@ func (m *Machine) publish(next state, mergeReader *mergelog.Reader, change Chang
 }
 
 // OwnLog returns the realm's own log. On a confirmed node it holds committed events only.
-func (m *Machine) OwnLog() *storage.Log { return m.own }
+func (m *Machine) OwnLog() *indexedlog.Log { return m.own }
 
 // DeclareOrigin makes reads of origin empty instead of unknown before its first watermark.
 func (m *Machine) DeclareOrigin(origin string) {

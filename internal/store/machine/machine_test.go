@@ -13,15 +13,17 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
-	"github.com/kolvana/realmlog/internal/transfer"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 const ownRealm = "hq"
+
+var ownHistory = machine.Incarnation{ID: "id-of-" + ownRealm}.HistoryID()
 
 // openFollower opens a node of ownRealm that fetches from peer.
 func openFollower(t machinetest.T, disk vfs.FS, peer *machinetest.Node) *machinetest.Node {
@@ -95,7 +97,8 @@ func (r *modelRun) drawPart(t *rapid.T, stream string) api.StreamAppend {
 func (r *modelRun) drawRetry(t *rapid.T) []api.StreamAppend {
 	appends := slices.Clone(r.sent[len(r.sent)-1-rapid.IntRange(0, len(r.sent)-1).Draw(t, "age")])
 	part := &appends[len(appends)-1]
-	if part.Events = slices.Clone(part.Events); len(part.Events) == 0 {
+	part.Events = slices.Clone(part.Events)
+	if len(part.Events) == 0 {
 		return appends
 	}
 	last := &part.Events[len(part.Events)-1]
@@ -160,7 +163,8 @@ func (r *modelRun) applyAppends(t *rapid.T) {
 		var refusal *api.Error
 		if outcome.Err != nil {
 			refusal = api.AsError(outcome.Err, api.CodeInternal)
-			if refusal.Message = ""; refusal.Code == api.CodeEventIDConflict {
+			refusal.Message = ""
+			if refusal.Code == api.CodeEventIDConflict {
 				refusal.Stream = ""
 			}
 		}
@@ -261,14 +265,16 @@ func (r *modelRun) compareReplay(t *rapid.T) {
 	request.After = api.Cursor(rapid.IntRange(0, int(head)+2).Draw(t, "after"))
 	if rapid.Bool().Draw(t, "filtered") {
 		request.Filter = api.Filter{
-			StreamPrefix: drawPrefix(t), Types: drawItem(t, "types", nil, nil, []string{"Alarm"}, []string{"Reading", "RealmCreated"}),
-			Since: drawTime(t), Until: drawTime(t),
+			StreamPrefix: drawItem(t, "pattern", drawPrefix(t), drawPrefix(t), "*/sensor-1", "s*e/", "s?te-"),
+			Origins:      drawItem(t, "origins", nil, nil, []string{"site"}, []string{"hq", "site-*"}),
+			Types:        drawItem(t, "types", nil, nil, []string{"Alarm"}, []string{"Reading", "RealmCreated"}),
+			Since:        drawTime(t), Until: drawTime(t),
 		}
 	}
 	if request.After > head && request.Realm != "site" && !request.Backward && !request.Stale {
 		_, err := r.node.View().ReadEvents(request)
 		require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
-		request.FoundingID = new(api.CurrentFounding)
+		request.History = api.CurrentHistory
 	}
 	var last api.EventPage
 	actual := machinetest.Replay(t, func(request api.ReadEventsRequest) (page api.EventPage, err error) {
@@ -276,6 +282,8 @@ func (r *modelRun) compareReplay(t *rapid.T) {
 		return last, err
 	}, request)
 	require.Equal(t, r.model.replay(request), actual)
+	request.ReuseBuffers = rapid.Bool().Draw(t, "reuse buffers")
+	machinetest.RequirePlannedReplay(t, machinetest.Source{View: r.node.View(), MaxPlanEvents: drawItem[uint64](t, "plan events", 0, 9, 200)}, request, actual)
 	expectedCursor := max(head, request.After)
 	if request.Backward {
 		expectedCursor = 1
@@ -293,7 +301,7 @@ func (r *modelRun) compareStream(t *rapid.T) {
 	}
 	require.NoError(t, err)
 	last := expected[len(expected)-1]
-	require.Equal(t, api.StreamPage{Events: expected, LastVersion: last.Version, Sealed: last.Seal}, page)
+	require.Equal(t, api.StreamPage{Events: expected, LastVersion: last.Version, Sealed: last.Seal, History: last.History}, page)
 }
 
 func (r *modelRun) compareStreamList(t *rapid.T) {
@@ -302,7 +310,8 @@ func (r *modelRun) compareStreamList(t *rapid.T) {
 	for {
 		list, err := r.node.View().ListStreams(request)
 		require.NoError(t, err)
-		if actual = append(actual, list.Streams...); list.End {
+		actual = append(actual, list.Streams...)
+		if list.End {
 			break
 		}
 		request.After = actual[len(actual)-1].Stream
@@ -312,13 +321,12 @@ func (r *modelRun) compareStreamList(t *rapid.T) {
 
 func TestReplayFromAFuturePositionContinuesAfterAnEmptyPage(t *testing.T) {
 	node := machinetest.NewRealm(t, ownRealm, 1)
-	request := api.ReadEventsRequest{Realm: ownRealm, After: 5, FoundingID: new(api.CurrentFounding)}
+	request := api.ReadEventsRequest{Realm: ownRealm, After: 5, History: api.CurrentHistory}
 	for _, expectedCount := range []int{0, 0, 0, 1} {
 		node.AppendEvents("later", 1)
 		page, err := node.View().ReadEvents(request)
 		require.NoError(t, err)
 		require.Len(t, page.Events, expectedCount)
-		page.FoundingID = "set by the store"
 		request.Advance(page)
 	}
 }

@@ -8,9 +8,10 @@ import (
 	"sync"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
 type mirrorKey struct {
@@ -26,23 +27,45 @@ func (h *History) key() mirrorKey { return mirrorKey{realm: h.Realm, number: h.N
 // watermark, go beyond it, or belong to a history that was never committed. A
 // prefix becomes readable only when the local chain hash at a committed mark
 // equals that mark. Afterwards only damage shortens it; see readGuard.
+//
+// A node outside the copyset has no unverified bytes, and reads up to the watermark through its peers.
 type mirror struct {
 	// mutex guards the fields, and orders verification and truncation.
 	mutex sync.Mutex
 	// log is opened on first use, so that applying a watermark does no I/O.
-	log      *storage.Log
+	log      *indexedlog.Log
 	isClosed bool
+	// verified is a watermark, or the start of a segment.
 	verified api.Position
+	locator  mirrorLocator
+	// isWritable is true while a writer may append unverified events.
+	isWritable bool
+	// shown is the highest MirrorCheck.Readable of a placed mirror so far.
+	shown api.Position
+	// servedMark is known to be in the log.
+	servedMark      event.Mark
+	truncationCount uint64
 }
 
 // MirrorCheck compares this node's copy of a mirror with the committed state.
 type MirrorCheck struct {
 	// Readable is the last committed watermark that the copy is known to hold.
 	Readable api.Position
-	// Whole is true if Readable is the current watermark.
-	Whole bool
+	// CaughtUp is true if Readable is the current watermark.
+	CaughtUp bool
 	// Contradicts is true if the copy has bytes that a watermark or a fence rules out.
 	Contradicts bool
+	// IsPrimary and IsOutside give the node's role in the target copyset.
+	IsPrimary, IsOutside bool
+	// TruncationCount rises whenever the copy of a placed mirror loses events.
+	TruncationCount uint64
+	// NeedsReconciling is true if the copy does not fit the placement.
+	NeedsReconciling bool
+	// LacksSegments is true if the copy lacks a segment of this node that its writer does not supply. Only CheckMirror sets it.
+	LacksSegments bool
+
+	// shown exceeds Readable while a node that has joined the copyset copies what it has already read through its peers.
+	shown api.Position
 }
 
 // withMirror calls use with the open mirror of history, and with its mutex held.
@@ -50,7 +73,7 @@ func (m *Machine) withMirror(history *History, use func(*mirror) error) (err err
 	m.mutex.Lock()
 	local := m.mirrors[history.key()]
 	if local == nil {
-		local = &mirror{}
+		local = &mirror{locator: mirrorLocator{machine: m, realm: history.Realm}}
 		m.mirrors[history.key()] = local
 	}
 	m.mutex.Unlock()
@@ -62,17 +85,22 @@ func (m *Machine) withMirror(history *History, use func(*mirror) error) (err err
 	}
 	if local.log == nil {
 		directory := filepath.Join(m.config.Directory, MirrorsDirectory, history.LogName())
-		if local.log, err = storage.Open(vfs.SerializeWriteback(m.config.FS), directory, storage.Options{Resources: m.config.Resources}); err != nil {
+		local.log, err = indexedlog.Open(vfs.SerializeWriteback(m.config.FS), directory, indexedlog.Options{Resources: m.config.Resources, Locator: &local.locator})
+		if err != nil {
 			return fmt.Errorf("open the mirror of realm %s: %w", history.Name, err)
 		}
+		local.locator.log = local.log
 	}
+	local.locator.observe(history)
+	local.useCheckpoint(history.Deleted)
 	return use(local)
 }
 
 func (r *mirror) close() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isClosed = true; r.log == nil {
+	r.isClosed = true
+	if r.log == nil {
 		return nil
 	}
 	return r.log.Close()
@@ -82,7 +110,7 @@ func (r *mirror) close() error {
 func (r *mirror) check(history *History) (result MirrorCheck, err error) {
 	end := r.log.End()
 	verifyMark := func(mark event.Mark) {
-		if mark.Position <= r.verified || mark.Position > end {
+		if mark.Position <= r.verified || mark.Position > end || !r.log.HasLocalMark(mark.Position) {
 			return
 		}
 		switch local, markErr := r.log.MarkAt(mark.Position); {
@@ -101,9 +129,17 @@ func (r *mirror) check(history *History) (result MirrorCheck, err error) {
 			verifyMark(mark)
 		}
 		verifyMark(history.Base)
+		verifyMark(history.Deleted.Floor)
+		if history.Placement.IsPlaced() && r.verified < end {
+			verifyMark(history.Placement.Target().After)
+			for _, segment := range slices.Backward(history.Placement.ListSegments(history.Watermark)) {
+				verifyMark(segment.After)
+			}
+		}
 	}
 	for _, fence := range history.Fences {
-		if verifyMark(fence.Parent); r.verified == fence.Parent.Position && end > r.verified {
+		verifyMark(fence.Parent)
+		if r.verified == fence.Parent.Position && r.log.IsLocal(eventlog.Range{First: r.verified + 1, Last: r.verified + 1}) {
 			successor, readErr := readEvent(r.log, r.verified+1)
 			if readErr != nil {
 				err = readErr
@@ -113,8 +149,37 @@ func (r *mirror) check(history *History) (result MirrorCheck, err error) {
 		}
 	}
 	result.Readable = min(r.verified, history.Watermark.Position)
-	result.Whole = result.Readable == history.Watermark.Position
+	if latest := r.locator.latest.Load(); latest != nil {
+		r.checkPlacement(history, latest, &result)
+	}
+	r.checkFloor(history, &result)
+	result.CaughtUp = result.Readable == history.Watermark.Position
 	return result, err
+}
+
+// checkPlacement completes the check of a placed mirror. The parameter latest may be newer than history.
+func (r *mirror) checkPlacement(history, latest *History, result *MirrorCheck) {
+	isTarget, watermark := r.locator.machine.isTarget(latest), history.Watermark.Position
+	if isTarget {
+		result.IsPrimary = slices.Index(latest.Placement.Target().Nodes, r.locator.machine.config.Node) == 0
+		result.NeedsReconciling = !r.isWritable || r.verified < latest.Placement.Target().After.Position
+	} else {
+		result.IsOutside = true
+		result.NeedsReconciling = r.isWritable || r.verified < r.log.End()
+	}
+	if !isTarget && !result.NeedsReconciling && watermark <= latest.Watermark.Position {
+		result.Readable = watermark
+	} else if result.Readable < watermark {
+		// The start of a segment may be within an append.
+		result.Readable = 0
+		for _, mark := range append([]event.Mark{history.Base, {Position: r.shown}}, history.recentMarks...) {
+			if mark.Position <= r.verified {
+				result.Readable = max(result.Readable, mark.Position)
+			}
+		}
+	}
+	r.shown = max(r.shown, result.Readable)
+	result.shown, result.TruncationCount = min(r.shown, watermark), r.truncationCount
 }
 
 // readGuard detects that a mirror lost readable events during a read, whose result may then omit them.
@@ -136,7 +201,7 @@ func (g readGuard) finishRead(err *error) {
 }
 
 // OpenHistory returns this node's copy of history, which it creates if necessary.
-func (m *Machine) OpenHistory(history *History) (log *storage.Log, err error) {
+func (m *Machine) OpenHistory(history *History) (log *indexedlog.Log, err error) {
 	err = m.withMirror(history, func(local *mirror) error {
 		log = local.log
 		return nil
@@ -145,7 +210,7 @@ func (m *Machine) OpenHistory(history *History) (log *storage.Log, err error) {
 }
 
 // CheckHistory verifies this node's copy of history. The result is a lower bound even with an error.
-func (m *Machine) CheckHistory(history *History) (log *storage.Log, result MirrorCheck, err error) {
+func (m *Machine) CheckHistory(history *History) (log *indexedlog.Log, result MirrorCheck, err error) {
 	err = m.withMirror(history, func(local *mirror) (err error) {
 		log = local.log
 		result, err = local.check(history)
@@ -155,7 +220,7 @@ func (m *Machine) CheckHistory(history *History) (log *storage.Log, result Mirro
 }
 
 // MirrorLog returns the log of the current history of origin, which it creates if necessary.
-func (m *Machine) MirrorLog(origin string) (*storage.Log, error) {
+func (m *Machine) MirrorLog(origin string) (*indexedlog.Log, error) {
 	history, err := m.View().findCurrentHistory(origin)
 	if err != nil {
 		return nil, err
@@ -164,10 +229,11 @@ func (m *Machine) MirrorLog(origin string) (*storage.Log, error) {
 }
 
 // CheckMirror verifies this node's mirror of origin. Each watermark is hashed
-// at most once. A mirror that cannot be read is neither whole nor contradictory.
+// at most once. A mirror that cannot be read is neither caught up nor contradictory.
 func (m *Machine) CheckMirror(origin string) (result MirrorCheck) {
 	if history, err := m.View().findCurrentHistory(origin); err == nil {
 		_, result, _ = m.CheckHistory(history)
+		result.LacksSegments = m.checkAssignedSegments(history) != nil
 	}
 	return result
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
@@ -22,23 +21,7 @@ func rollBack(t *testing.T, origin *machinetest.Node, entryCount int) *machinete
 
 // restoreSite returns realm "site" as incarnation id of what source holds of it.
 func restoreSite(t *testing.T, source *machinetest.Node, id, fenceID string) *machinetest.Node {
-	manifest, logs, err := source.View().PlanBackup(api.BackupRequest{Realm: "site"})
-	require.NoError(t, err)
-	restored := machinetest.Open(t, machine.Config{Realm: "site"})
-	staging, err := restored.StartStaging(manifest)
-	require.NoError(t, err)
-	for end := api.Position(0); end < manifest.OwnMark.Position; {
-		var raw []byte
-		raw, end, err = logs[0].Export(nil, eventlog.Range{First: end + 1, Last: manifest.OwnMark.Position}, 1)
-		require.NoError(t, err)
-		header, err := eventlog.ParseHeader(raw)
-		require.NoError(t, err)
-		require.NoError(t, staging.AddBlock(0, raw, header))
-	}
-	manifest, _, err = staging.Finish(id, fenceID)
-	require.NoError(t, err)
-	require.NoError(t, restored.Install(t.Context(), manifest.Encode()))
-	return restored
+	return restoreBackup(t, source, api.BackupRequest{Realm: "site"}, id, fenceID)
 }
 
 func readLineage(t *testing.T, node *machinetest.Node) machine.Lineage {
@@ -60,7 +43,7 @@ func TestReadsNeedVerifiedMirrorBytes(t *testing.T) {
 	require.ErrorIs(t, err, machine.ErrMirrorBehind)
 	_, err = view.ListStreams(api.ListStreamsRequest{})
 	require.ErrorIs(t, err, machine.ErrMirrorBehind)
-	require.ErrorIs(t, view.CheckMirrorsWhole(), machine.ErrMirrorBehind)
+	require.ErrorIs(t, view.CheckMirrorsCaughtUp(), machine.ErrMirrorBehind)
 	for realm, readableCount := range map[string]int{"site": 20, "": 22} {
 		page, err := view.ReadEvents(api.ReadEventsRequest{Realm: realm})
 		require.NoError(t, err)
@@ -73,7 +56,7 @@ func TestReadsNeedVerifiedMirrorBytes(t *testing.T) {
 	require.Len(t, hq.Replay(api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: "hq/"}}), 3)
 
 	hq.Receive(site, 100)
-	require.NoError(t, view.CheckMirrorsWhole())
+	require.NoError(t, view.CheckMirrorsCaughtUp())
 	require.Len(t, machinetest.Replay(t, view.ReadEvents, api.ReadEventsRequest{}), 53)
 }
 
@@ -120,7 +103,7 @@ func TestFenceDiscardsAndRefusesTheOldIncarnation(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 700, incarnation.ParentPosition)
 		require.NoError(t, hq.Commit(fence, machine.EncodeWatermarks([]machine.Watermark{site.NewWatermark(unfenced, 1400)}))[0].Err)
-		require.Equal(t, machine.MirrorCheck{Readable: 700, Whole: true, Contradicts: true}, hq.CheckMirror("site"))
+		require.Equal(t, machine.MirrorCheck{Readable: 700, CaughtUp: true, Contradicts: true}, hq.CheckMirror("site"))
 		_, _, err = hq.ReconcileMirror("site")
 		require.NoError(t, err)
 	}
@@ -145,7 +128,7 @@ func TestFenceDiscardsAndRefusesTheOldIncarnation(t *testing.T) {
 	require.Equal(t, machinetest.UsePositionCursors(restored.Replay(request)), hq.Replay(request))
 }
 
-func TestResolvedForkKeepsBothHistoriesAndMergesEachEventOnce(t *testing.T) {
+func TestResolvedForkKeepsBothHistoriesAndMergesOnlyTheNewOne(t *testing.T) {
 	site := machinetest.NewRealm(t, "site", 699)
 	site.AppendEvents("lost", 300)
 	recreated := machinetest.Open(t, machine.Config{Realm: "site"})
@@ -183,12 +166,10 @@ func TestResolvedForkKeepsBothHistoriesAndMergesEachEventOnce(t *testing.T) {
 			require.NoError(t, hq.Restore(hq.SaveCheckpoint()))
 
 			newEvents := machinetest.UsePositionCursors(successor.Replay(api.ReadEventsRequest{}))
-			require.Equal(t, newEvents, hq.Replay(api.ReadEventsRequest{Realm: "site"}))
-			for _, added := range newEvents[fork.totalShared:] {
-				added.Cursor = api.Cursor(len(mergedBefore) + 1)
-				mergedBefore = append(mergedBefore, added)
-			}
-			require.Equal(t, mergedBefore, hq.Replay(api.ReadEventsRequest{}))
+			require.Equal(t, newEvents, machinetest.UseOriginView(hq.Replay(api.ReadEventsRequest{Realm: "site"})))
+			merged, ownCount := hq.Replay(api.ReadEventsRequest{}), hq.View().Position()
+			require.Equal(t, mergedBefore[:ownCount+fork.totalShared], merged[:ownCount+fork.totalShared])
+			require.Equal(t, newEvents, machinetest.UseOriginView(merged[ownCount:]))
 			requireArchive(t, hq, site)
 		})
 	}
@@ -213,7 +194,7 @@ func requireArchive(t *testing.T, hq, site *machinetest.Node) {
 	require.Equal(t, site.Replay(api.ReadEventsRequest{}), rebuilt.Replay(api.ReadEventsRequest{Realm: "site-fork-1"}))
 }
 
-func TestStagingStopsWhenTheRealmIsFounded(t *testing.T) {
+func TestStagingStopsWhenTheRealmIsBootstrapped(t *testing.T) {
 	manifest, _, err := machinetest.NewRealm(t, "site", 10).View().PlanBackup(api.BackupRequest{})
 	require.NoError(t, err)
 	node := machinetest.Open(t, machine.Config{Realm: "site"})

@@ -8,8 +8,9 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
 // maxCopiedBlocks bounds the work of one ReconcileMirror after a resolved fork.
@@ -21,9 +22,9 @@ const maxCopiedBlocks = 16384
 // archive of a resolved fork, and the event that follows a fence. The content of
 // the returned log may be reported in the generation of the returned Origin.
 //
-// It fails until the origin's archives are whole on this node, so a node that
-// reports a whole mirror also holds them.
-func (m *Machine) ReconcileMirror(origin string) (log *storage.Log, state Origin, err error) {
+// It fails until the origin's archives are complete on this node, so a node that
+// reports a caught-up mirror also holds them.
+func (m *Machine) ReconcileMirror(origin string) (log *indexedlog.Log, state Origin, err error) {
 	view := m.View()
 	history, err := view.findCurrentHistory(origin)
 	if err != nil {
@@ -35,12 +36,18 @@ func (m *Machine) ReconcileMirror(origin string) (log *storage.Log, state Origin
 	}
 	err = m.withMirror(history, func(local *mirror) error {
 		log = local.log
-		return m.discardInvalid(local, history)
+		if err := m.discardInvalid(local, history); err != nil {
+			return err
+		}
+		return m.adoptPlacement(local, history)
 	})
-	if err == nil {
+	if errors.Is(err, errPlacementChanged) {
+		return m.ReconcileMirror(origin)
+	}
+	if err == nil && m.isTarget(history) {
 		err = copyPrefix(archive.log, log, history.Base.Position)
 	}
-	if err == nil && history.HasPendingFence() && log.End() == history.Watermark.Position {
+	if err == nil && m.isTarget(history) && history.HasPendingFence() && log.End() == history.Watermark.Position {
 		err = appendRestoredEvent(log, origin, history.Fences[len(history.Fences)-1], 0)
 	}
 	if err != nil {
@@ -50,7 +57,7 @@ func (m *Machine) ReconcileMirror(origin string) (log *storage.Log, state Origin
 }
 
 // copyPrefix extends target up to position last with the events of source.
-func copyPrefix(source, target *storage.Log, last api.Position) error {
+func copyPrefix(source, target *indexedlog.Log, last api.Position) error {
 	for blockCount := 0; target.End() < last; blockCount++ {
 		if blockCount == maxCopiedBlocks {
 			return fmt.Errorf("copied %d of %d events from the archive so far", target.End(), last)
@@ -83,14 +90,17 @@ func (m *Machine) DiscardUnverified(origin string) error {
 
 // FillArchive fetches what this node lacks of an archived history and makes it durable.
 func (m *Machine) FillArchive(ctx context.Context, archive *History) error {
-	if err := m.withMirror(archive, func(local *mirror) error { return m.discardUncommittedDamage(local, archive) }); err != nil {
+	err := m.withMirror(archive, func(local *mirror) error {
+		return errors.Join(m.discardUncommittedDamage(local, archive), m.adoptPlacement(local, archive))
+	})
+	if err != nil {
 		return err
 	}
 	log, result, err := m.CheckHistory(archive)
-	if err != nil || result.Whole {
+	if err != nil || result.CaughtUp {
 		return err
 	}
-	err = m.fillLog(ctx, archive.LogName(), log, result.Readable, archive.Watermark, func(keep api.Position) error {
+	err = m.fillLog(ctx, archive.LogName(), log, max(result.Readable, archive.Placement.Target().After.Position), archive.Watermark, func(keep api.Position) error {
 		return m.withMirror(archive, func(local *mirror) error { return m.truncateLog(local, keep) })
 	})
 	if err == nil {
@@ -141,7 +151,10 @@ func (m *Machine) truncateMirror(local *mirror, history *History, keep api.Posit
 	if m.config.IsConfirmed != nil && !m.config.IsConfirmed() {
 		return fmt.Errorf("the mirror of realm %s cannot be truncated to position %d until the node is confirmed", history.Name, keep)
 	}
-	slog.Warn("discarding mirrored events that are damaged or not part of the committed history", "origin", history.Name, "first", keep+1, "last", local.log.End())
+	// Outside the copyset, this is routine.
+	if m.isTarget(history) {
+		slog.Warn("discarding mirrored events that are damaged or not part of the committed history", "origin", history.Name, "first", keep+1, "last", local.log.End())
+	}
 	return m.truncateLog(local, keep)
 }
 
@@ -151,7 +164,12 @@ func (m *Machine) truncateLog(local *mirror, keep api.Position) error {
 		m.readableTruncationCount.Add(1)
 		// After an error the mark is zero, and check verifies the remaining watermarks again.
 		boundary, _ := local.log.BoundaryAt(keep)
-		local.verified = boundary.Position
+		local.verified, local.shown = boundary.Position, boundary.Position
+		if !local.log.HasLocalMark(local.verified) {
+			local.verified = 0
+		}
 	}
+	local.servedMark = event.Mark{}
+	local.truncationCount++
 	return local.log.Truncate(keep)
 }

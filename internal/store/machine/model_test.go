@@ -2,6 +2,7 @@ package machine_test
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -40,7 +41,7 @@ func (m *model) findDuplicate(appends []api.StreamAppend) (results []api.AppendR
 	for _, part := range appends {
 		stored := m.listStreamEvents(part.Stream)
 		last := api.Version(len(stored) - 1)
-		result := api.AppendResult{Stream: part.Stream, FirstVersion: last, LastVersion: last, Duplicate: true}
+		result := api.AppendResult{Stream: part.Stream, FirstVersion: last, LastVersion: last, History: ownHistory, Duplicate: true}
 		for offset, sent := range part.Events {
 			version := slices.IndexFunc(stored, func(candidate api.Event) bool {
 				return api.CanonicalEventID(candidate.ID) == api.CanonicalEventID(sent.ID)
@@ -50,7 +51,8 @@ func (m *model) findDuplicate(appends []api.StreamAppend) (results []api.AppendR
 				continue
 			}
 			match := stored[version]
-			if hasOverlap = true; offset == 0 {
+			hasOverlap = true
+			if offset == 0 {
 				result.FirstVersion = match.Version
 			}
 			isRetry = isRetry && match.Version == result.FirstVersion+api.Version(offset) &&
@@ -73,7 +75,7 @@ func (m *model) findRefusal(appends []api.StreamAppend) *api.Error {
 			return &api.Error{Code: api.CodeStreamSealed, Stream: part.Stream}
 		}
 		if part.ExpectedVersion == api.StreamExists && last < 0 || part.ExpectedVersion >= api.NoStream && part.ExpectedVersion != last {
-			return &api.Error{Code: api.CodeWrongExpectedVersion, Stream: part.Stream, CurrentVersion: &last}
+			return &api.Error{Code: api.CodeWrongExpectedVersion, Stream: part.Stream, CurrentVersion: &last, History: ownHistory}
 		}
 	}
 	return nil
@@ -90,16 +92,17 @@ func (m *model) applyAppend(appends []api.StreamAppend, now time.Time) (results 
 		return nil, refusal
 	}
 	own := m.logs[ownRealm]
-	if now = now.Truncate(time.Microsecond); now.Before(own[len(own)-1].Time) {
+	now = now.Truncate(time.Microsecond)
+	if now.Before(own[len(own)-1].Time) {
 		now = own[len(own)-1].Time
 	}
 	var events []api.Event
 	for _, part := range appends {
 		last := api.Version(len(m.listStreamEvents(part.Stream)) - 1)
-		result := api.AppendResult{Stream: part.Stream, FirstVersion: last + api.Version(min(1, len(part.Events))), LastVersion: last}
+		result := api.AppendResult{Stream: part.Stream, FirstVersion: last + api.Version(min(1, len(part.Events))), LastVersion: last, History: ownHistory}
 		for _, sent := range part.Events {
 			result.LastVersion, result.Position = result.LastVersion+1, api.Position(len(own)+len(events)+1)
-			events = append(events, api.Event{NewEvent: sent, Stream: part.Stream, Version: result.LastVersion, Position: result.Position, Time: now})
+			events = append(events, api.Event{NewEvent: sent, Stream: part.Stream, Version: result.LastVersion, Position: result.Position, History: ownHistory, Time: now})
 		}
 		results = append(results, result)
 	}
@@ -118,13 +121,15 @@ func (m *model) listOrder(realm string) []api.Event {
 }
 
 func (m *model) replay(request api.ReadEventsRequest) (events []api.Event) {
-	filter := request.Filter
+	filter, wildcards := request.Filter, strings.NewReplacer("*", "[^/]*", "?", "[^/]")
+	streams := regexp.MustCompile("^" + wildcards.Replace(filter.StreamPrefix))
+	origins := regexp.MustCompile("^(" + wildcards.Replace(strings.Join(filter.Origins, "|")) + ")/")
 	for _, stored := range m.listOrder(request.Realm) {
 		isAhead := stored.Cursor > request.After
 		if request.Backward {
 			isAhead = request.After == 0 || stored.Cursor < request.After
 		}
-		if isAhead && strings.HasPrefix(stored.Stream, filter.StreamPrefix) &&
+		if isAhead && streams.MatchString(stored.Stream) && (filter.Origins == nil || origins.MatchString(stored.Stream)) &&
 			(len(filter.Types) == 0 || slices.Contains(filter.Types, stored.Type)) &&
 			!stored.Time.Before(filter.Since) && (filter.Until.IsZero() || stored.Time.Before(filter.Until)) {
 			events = append(events, stored)

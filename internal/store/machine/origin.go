@@ -9,7 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/checkpoint"
+	"github.com/kolvana/realmlog/internal/log/placement"
 )
 
 // Origin is the replicated state of the mirror of another realm.
@@ -21,12 +24,22 @@ type Origin struct {
 	Watermark event.Mark
 	// Fork describes the conflicting history that stopped the mirror, if any.
 	Fork string
+	// ForkLineage is the lineage of the source that caused Fork. It is empty if the copies of two peers conflicted.
+	ForkLineage Lineage
+	// SourceHistory is the latest history of the realm whose link last continued the mirror; 0 if none has.
+	SourceHistory api.HistoryID
 	// Generation rises with each fence and each resolved fork. A report of
 	// mirrored bytes is valid only in the generation in which it was made.
 	Generation uint64
 	// Fences lists the restores of Realm from this mirror, oldest first.
-	Fences []Fence
+	Fences    []Fence
+	Placement placement.Placement
+	// Deleted has the floor of a mirror that is not archived.
+	Deleted checkpoint.Root
 }
+
+// CanResume reports whether the mirror has a fork that an Acceptance ends.
+func (o Origin) CanResume() bool { return len(o.ForkLineage) > 0 }
 
 // LogName identifies this history of Realm among peers and on disk. It never changes.
 func (o Origin) LogName() string { return fmt.Sprintf("%s.%d", o.Realm, o.Number) }
@@ -60,12 +73,12 @@ func (o Origin) IsFenced(source Lineage) bool {
 }
 
 // Watermark advances the readable prefix of a mirror. It is applied only if
-// Previous is the committed watermark, Generation is current and the origin has
-// not forked.
+// Previous is the committed watermark, Generation and the placement's Epoch are current and the origin has
+// not forked. It also opens the placement's next segment, for which Mark may equal Previous.
 type Watermark struct {
-	Origin         string
-	Generation     uint64
-	Previous, Mark event.Mark
+	Origin            string
+	Generation, Epoch uint64
+	Previous, Mark    event.Mark
 	// shared is how far the marked events repeat the latest archive of Origin.
 	shared event.Mark
 }

@@ -9,15 +9,17 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/export"
+	"github.com/kolvana/realmlog/internal/log/checkpoint"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
 // The commands of this file depend on mirrored bytes, which applying an entry
 // must never read. So the proposer reads them, and the command carries the result.
 
-// openWholeOrigin returns the current history of origin, which this node must hold whole.
-func (v *View) openWholeOrigin(origin string) (*History, *storage.Log, error) {
+// openCaughtUpOrigin returns the current history of origin, which this node must hold up to its watermark.
+func (v *View) openCaughtUpOrigin(origin string) (*History, *indexedlog.Log, error) {
 	history, err := v.findCurrentHistory(origin)
 	if err != nil {
 		return nil, nil, err
@@ -25,7 +27,7 @@ func (v *View) openWholeOrigin(origin string) (*History, *storage.Log, error) {
 	if _, isKnown := v.Origin(origin); !isKnown {
 		return nil, nil, newUnknownRealmError(origin)
 	}
-	found, err := v.openWholeHistory(history)
+	found, err := v.openCaughtUpHistory(history)
 	return history, found.log, err
 }
 
@@ -33,7 +35,10 @@ func (v *View) openWholeOrigin(origin string) (*History, *storage.Log, error) {
 // watermark and starts incarnation id. It is refused if the watermark moves first.
 func (v *View) PlanFence(origin, id string) (_ []byte, _ api.Incarnation, err error) {
 	defer v.startRead().finishRead(&err)
-	history, log, err := v.openWholeOrigin(origin)
+	history, log, err := v.openCaughtUpOrigin(origin)
+	if err == nil {
+		err = checkRestorable(log, origin, history.Watermark.Position)
+	}
 	if err != nil {
 		return nil, api.Incarnation{}, err
 	}
@@ -45,7 +50,7 @@ func (v *View) PlanFence(origin, id string) (_ []byte, _ api.Incarnation, err er
 // origin. An empty archive selects the default name.
 func (v *View) PlanForkResolution(origin, archive string) (_ []byte, _ api.ForkResolution, err error) {
 	defer v.startRead().finishRead(&err)
-	history, log, err := v.openWholeOrigin(origin)
+	history, log, err := v.openCaughtUpOrigin(origin)
 	if err != nil {
 		return nil, api.ForkResolution{}, err
 	}
@@ -65,16 +70,25 @@ func (v *View) PlanForkResolution(origin, archive string) (_ []byte, _ api.ForkR
 }
 
 // findForkBase returns the end of the prefix that the lineages say both sides of the fork share.
-func findForkBase(history *History, log *storage.Log) (event.Mark, error) {
+func findForkBase(history *History, log *indexedlog.Log) (event.Mark, error) {
 	if history.Watermark == history.Base {
-		// The lineages have misled an earlier resolution: a disk of the origin was also rolled back.
+		// The mirror forked again at Base, so the prefix that the lineages gave the previous resolution is not
+		// shared. That happens if the disks of the origin were also rolled back, which no lineage records.
 		return event.Mark{}, nil
 	}
 	lineage, err := loadLineage(log, history.Realm, history.Watermark.Position)
 	if err != nil {
 		return event.Mark{}, err
 	}
-	base, err := log.MarkAt(min(findSharedEnd(lineage, history.ForkLineage), history.Watermark.Position))
+	sharedEnd := min(findSharedEnd(lineage, history.ForkLineage), history.Watermark.Position)
+	if sharedEnd <= history.Deleted.Floor.Position {
+		return event.Mark{}, nil
+	}
+	base, err := log.MarkAt(sharedEnd)
+	// A filtered copy has its own chain hash, so only the lineages tell.
+	if isFiltered, filterErr := export.NewLog(history.Realm, log).IsFiltered(base.Position); isFiltered || filterErr != nil {
+		return base, cmp.Or(err, filterErr)
+	}
 	if slices.ContainsFunc(history.ForkLineage, func(remote Incarnation) bool { return remote.Parent.Position == base.Position && remote.Parent != base }) {
 		return event.Mark{}, err
 	}
@@ -92,7 +106,8 @@ func (v *View) PlanWatermarks(watermarks []Watermark) ([]byte, error) {
 		if err == nil && history.Number > 0 && history.Watermark == history.Base {
 			watermark.shared, err = v.findSharedPrefix(history, watermark.Mark)
 		}
-		if failures = errors.Join(failures, err); err == nil {
+		failures = errors.Join(failures, err)
+		if err == nil {
 			planned = append(planned, watermark)
 		}
 	}
@@ -115,7 +130,14 @@ func (v *View) findSharedPrefix(history *History, mark event.Mark) (event.Mark, 
 	if !log.Contains(mark) {
 		return event.Mark{}, fmt.Errorf("%w: realm %s lacks %v", ErrMirrorBehind, history.Realm, mark)
 	}
+	floor := archive.log.Checkpoint().Floor.Position
+	if floor > history.Base.Position {
+		return event.Mark{}, nil
+	}
 	sharedCount := sort.Search(int(min(mark.Position, archive.committed)), func(index int) bool {
+		if api.Position(index) < floor {
+			return false
+		}
 		current, currentErr := log.MarkAt(api.Position(index + 1))
 		archived, archiveErr := archive.log.MarkAt(api.Position(index + 1))
 		err = cmp.Or(err, currentErr, archiveErr)
@@ -133,12 +155,16 @@ func (v *View) PlanBackup(request api.BackupRequest) (Manifest, []*eventlog.Log,
 		return v.planLogBackup(request.Realm, request.Stale)
 	}
 	manifest, manifestErr := v.Manifest()
+	if v.Floor().Position <= v.machine.openArchived(v.machine.realm).End() {
+		// No other realm need have the deleted prefix, so the backup must not depend on the archive.
+		manifest.state.deleted = checkpoint.Root{}
+	}
 	logs, openErr := v.OpenLogs()
 	eventLogs := make([]*eventlog.Log, len(logs))
 	for index, log := range logs {
 		eventLogs[index] = log.Events
 	}
-	return manifest, eventLogs, cmp.Or(manifestErr, openErr, v.CheckMirrorsWhole())
+	return manifest, eventLogs, cmp.Or(manifestErr, openErr, v.CheckMirrorsCaughtUp())
 }
 
 func (v *View) planLogBackup(name string, isStale bool) (Manifest, []*eventlog.Log, error) {
@@ -155,6 +181,9 @@ func (v *View) planLogBackup(name string, isStale bool) (Manifest, []*eventlog.L
 	if limit > 0 {
 		mark, err = found.log.BoundaryAt(limit)
 	}
+	if err == nil && limit > 0 && name != v.machine.realm {
+		err = checkRestorable(found.log, found.realm, limit)
+	}
 	if err != nil {
 		return Manifest{}, nil, err
 	}
@@ -162,5 +191,6 @@ func (v *View) planLogBackup(name string, isStale bool) (Manifest, []*eventlog.L
 		return Manifest{}, nil, api.Errorf(api.CodeFailedPrecondition, "this node has no events of realm %q to back up", name)
 	}
 	last, err := readEvent(found.log, mark.Position)
-	return NewManifest(found.realm, mark, last.Time), []*eventlog.Log{found.log.EventLog()}, err
+	manifest, checkpointErr := NewManifest(found.realm, mark, last.Time).withLatestCheckpoint(found.log)
+	return manifest, []*eventlog.Log{found.log.EventLog()}, cmp.Or(err, checkpointErr)
 }

@@ -5,7 +5,10 @@ import (
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
 // maxFilterTypes bounds Filter.Types.
@@ -31,10 +34,11 @@ func ResolveEventsRequest(request *api.ReadEventsRequest) (err error) {
 		}
 	} else if request.MinPosition > 0 {
 		return api.Errorf(api.CodeInvalidArgument, "min_position %d needs a realm", request.MinPosition)
-	} else if request.Generation != nil && *request.Generation > 0 {
-		return api.Errorf(api.CodeInvalidArgument, "generation %d needs a realm", *request.Generation)
 	}
 	if err := validatePrefix("stream_prefix", request.Filter.StreamPrefix); err != nil {
+		return err
+	}
+	if err := validateRealmPatterns(&request.Filter); err != nil {
 		return err
 	}
 	if len(request.Filter.Types) > maxFilterTypes {
@@ -65,12 +69,23 @@ func validatePrefix(field, prefix string) error {
 	return api.ValidateText(field, prefix, api.MaxStreamBytes)
 }
 
-// canMatchRealm reports whether a stream of realm can start with prefix.
-func canMatchRealm(prefix, realm string) bool {
-	if prefixRealm, _, isComplete := strings.Cut(prefix, "/"); isComplete {
-		return prefixRealm == realm
+func validateRealmPatterns(filter *api.Filter) error {
+	if !filter.HasRealmPatterns() {
+		return nil
 	}
-	return strings.HasPrefix(realm, prefix)
+	if len(filter.Origins) > mergelog.MaxSources {
+		return api.Errorf(api.CodeInvalidArgument, "the filter has %d origins; the limit is %d", len(filter.Origins), mergelog.MaxSources)
+	}
+	for _, origin := range filter.Origins {
+		if err := api.ValidateText("origin", origin, api.MaxRealmBytes); err != nil {
+			return err
+		}
+	}
+	prefixRealm, _ := api.SplitStream(filter.StreamPrefix)
+	if err := api.ValidateRealmPatterns(append(slices.Clip(filter.Origins), prefixRealm)); err != nil {
+		return api.Errorf(api.CodeInvalidArgument, "an origin or the realm of stream_prefix is invalid: %v", err)
+	}
+	return nil
 }
 
 // replaceRealm returns stream with realm from replaced by to, or else unchanged.
@@ -95,27 +110,66 @@ func (v *View) ReadStreamWithin(request api.ReadStreamRequest, maxBytes int) (_ 
 	if err := ResolveStreamRequest(&request); err != nil {
 		return page, err
 	}
-	stream := request.Stream
-	realm, _ := api.SplitStream(stream)
-	found, err := v.openSource(realm)
-	if err == nil {
-		err = v.CheckStreamGeneration(&request)
+	page, isAnswered := v.forwardStreamRead(request, maxBytes)
+	if !isAnswered {
+		page, err = v.readStreamPage(request, maxBytes)
 	}
+	if err == nil && page.LastVersion == api.NoStream && (!request.Wait || request.Backward) {
+		err = api.Errorf(api.CodeNotFound, "stream %q has no events", request.Stream)
+	}
+	return page, err
+}
+
+func (v *View) readStreamPage(request api.ReadStreamRequest, maxBytes int) (api.StreamPage, error) {
+	page := api.StreamPage{LastVersion: api.NoStream}
+	found, err := v.openStream(&request)
 	if err != nil {
 		return page, err
 	}
-	limit, err := found.resolveLimit(request.Stale)
-	if limit > 0 {
-		request.Stream = replaceRealm(stream, found.name, found.realm)
-		page, err = found.log.ReadStreamWithin(request, limit, maxBytes)
+	if found.readable > 0 {
+		page, err = found.log.ReadStreamWithin(request, found.readable, maxBytes)
 	}
-	if page.Generation = v.Generation(realm); err == nil && realm == v.machine.realm {
-		err = v.checkStreamEnd(&request, page.LastVersion)
+	if err == nil {
+		err = v.assignStreamHistories(&found, &request, &page)
 	}
-	if err == nil && page.LastVersion == api.NoStream && (!request.Wait || request.Backward) {
-		err = api.Errorf(api.CodeNotFound, "stream %q has no events", stream)
-	}
+	event.RestoreResent(page.Events)
 	return page, err
+}
+
+// CheckStreamStart returns an error unless the read of a stream can continue in its current history.
+func (v *View) CheckStreamStart(request api.ReadStreamRequest) (err error) {
+	defer v.startRead().finishRead(&err)
+	_, err = v.openStream(&request)
+	return err
+}
+
+// openStream returns the source of request.Stream, whose readable end is as current as request
+// requires. It checks the start of request, and gives Stream the realm of the source's events.
+func (v *View) openStream(request *api.ReadStreamRequest) (source, error) {
+	realm, _ := api.SplitStream(request.Stream)
+	found, err := v.openSource(realm)
+	if err == nil {
+		_, err = found.resolveLimit(request.Stale)
+	}
+	if err == nil {
+		request.Stream = replaceRealm(request.Stream, found.name, found.realm)
+		err = v.checkStreamExported(&found, request.Stream)
+	}
+	if err == nil {
+		err = v.checkStreamStart(&found, request)
+	}
+	return found, err
+}
+
+func (v *View) assignStreamHistories(found *source, request *api.ReadStreamRequest, page *api.StreamPage) error {
+	lineage, err := v.loadReaderLineage(found, found.readable)
+	lineage.AssignHistories(page.Events)
+	page.History = lineage.Latest()
+	isAhead := !request.Backward && findRequiredVersion(request) > page.LastVersion
+	if isAhead && found.name != v.machine.realm && request.History != api.CurrentHistory {
+		page.History = request.History // The next request repeats the check, which was provisional.
+	}
+	return err
 }
 
 // ReadEvents is api.Store.ReadEvents without blocking: it ignores Wait and MinPosition.
@@ -124,40 +178,19 @@ func (v *View) ReadEvents(request api.ReadEventsRequest) (api.EventPage, error) 
 }
 
 // ReadEventsWithin is ReadEvents with maxBytes instead of api.MaxPageBytes.
-func (v *View) ReadEventsWithin(request api.ReadEventsRequest, maxBytes int) (_ api.EventPage, err error) {
+func (v *View) ReadEventsWithin(request api.ReadEventsRequest, maxBytes int) (page api.EventPage, err error) {
 	defer v.startRead().finishRead(&err)
+	defer func() { event.RestoreResent(page.Events) }()
 	if err := ResolveEventsRequest(&request); err != nil {
 		return api.EventPage{}, err
 	}
+	if err := v.checkPrefixExported(request.Filter.StreamPrefix); err != nil {
+		return api.EventPage{}, err
+	}
 	if request.Realm == "" {
-		return v.readMergedPage(&request, maxBytes)
+		return (&mergedReplay{view: v, order: v.newOrder(), request: request}).readPage(maxBytes)
 	}
-	return v.readRealmPage(&request, maxBytes)
-}
-
-func (v *View) readMergedPage(request *api.ReadEventsRequest, maxBytes int) (api.EventPage, error) {
-	local, err := v.loadFounding()
-	if err == nil {
-		err = v.decodeAfter(request, local.merged, v.newOrder().End())
-	}
-	if err != nil {
-		return api.EventPage{}, err
-	}
-	page, err := v.readMerged(request, maxBytes)
-	local.merged.encodePage(&page)
-	return page, err
-}
-
-func (v *View) readRealmPage(request *api.ReadEventsRequest, maxBytes int) (api.EventPage, error) {
-	found, ranges, err := v.resolveStart(request)
-	if err != nil {
-		return api.EventPage{}, err
-	}
-	request.Filter.StreamPrefix = replaceRealm(request.Filter.StreamPrefix, found.name, found.realm)
-	page, err := replayRealm(&found, request, maxBytes)
-	ranges.encodePage(&page)
-	page.Generation = v.Generation(request.Realm)
-	return page, err
+	return (&realmReplay{view: v, request: request}).readPage(maxBytes)
 }
 
 // window is the indexes that a replay has yet to examine: above after, up to last.
@@ -184,31 +217,6 @@ func (w window) findExitCursor(isBackward bool) api.Cursor {
 	return w.last
 }
 
-func replayRealm(found *source, request *api.ReadEventsRequest, maxBytes int) (api.EventPage, error) {
-	head := found.committed
-	if request.Stale {
-		head = found.readable
-	}
-	remaining := newWindow(request, api.Cursor(head))
-	page := api.EventPage{Cursor: remaining.findExitCursor(request.Backward), End: true}
-	if remaining.isEmpty() || !canMatchRealm(request.Filter.StreamPrefix, found.realm) {
-		return page, nil
-	}
-	input := scan{source: *found, request: request, first: api.Position(remaining.after + 1), last: api.Position(remaining.last)}
-	events, err := input.read(request.Limit, maxBytes)
-	if err != nil {
-		return api.EventPage{}, err
-	}
-	for index := range events {
-		events[index].Cursor = api.Cursor(events[index].Position)
-	}
-	page.Events = events
-	if !input.isDone() {
-		page.Cursor, page.End = findCursorBefore(api.Cursor(input.findNext()), request.Backward), false
-	}
-	return page, nil
-}
-
 // findCursorBefore returns the After of a request that starts at next.
 func findCursorBefore(next api.Cursor, isBackward bool) api.Cursor {
 	if isBackward {
@@ -220,9 +228,14 @@ func findCursorBefore(next api.Cursor, isBackward bool) api.Cursor {
 // scan reads the matching events of a source in the direction of request.
 type scan struct {
 	source
+	view    *View
 	request *api.ReadEventsRequest
 	// first and last bound the positions that are not examined yet.
 	first, last api.Position
+	// hasPlaceholders is true once the source is known to be filtered.
+	hasPlaceholders bool
+	// concurrency is indexedlog.RangeRequest.Concurrency.
+	concurrency int
 }
 
 func (s *scan) isDone() bool { return s.first > s.last }
@@ -238,10 +251,11 @@ func (s *scan) read(maxEvents, maxBytes int) ([]api.Event, error) {
 	if s.findNext() > s.readable {
 		return nil, s.newBehindError()
 	}
-	last := min(s.last, s.readable)
-	page, err := s.log.ReadRange(storage.RangeRequest{
+	first, last := s.first, min(s.last, s.readable)
+	filter := s.request.Filter.ResolveFor(s.realm)
+	page, err := s.readTimeRange(indexedlog.RangeRequest{
 		First: s.first, Last: last, Backward: s.request.Backward,
-		Filter: s.request.Filter, MaxEvents: maxEvents, MaxBytes: maxBytes,
+		Filter: filter, MaxEvents: maxEvents, MaxBytes: maxBytes, Concurrency: s.concurrency,
 	})
 	switch {
 	case err != nil:
@@ -253,7 +267,12 @@ func (s *scan) read(maxEvents, maxBytes int) ([]api.Event, error) {
 	default:
 		s.first = page.Next
 	}
-	return page.Events, nil
+	if filter.IsZero() && !s.request.Backward {
+		if err := s.view.observeEvents(&s.source, eventlog.Range{First: first, Last: s.first - 1}, page.Events, s.hasPlaceholders); err != nil {
+			return nil, err
+		}
+	}
+	return page.Events, s.view.assignHistories(&s.source, page.Events)
 }
 
 // ListStreams implements api.Store.ListStreams. An archive is listed only if Prefix names it.
@@ -286,7 +305,7 @@ func (v *View) listRealms(prefix string) []string {
 		realms = append(realms, origin.Realm)
 	}
 	slices.SortFunc(realms, func(a, b string) int { return strings.Compare(a+"/", b+"/") })
-	return slices.DeleteFunc(realms, func(realm string) bool { return !canMatchRealm(prefix, realm) })
+	return slices.DeleteFunc(realms, func(realm string) bool { return !strings.HasPrefix(realm, prefix) })
 }
 
 func (v *View) listRealmStreams(name string, request *api.ListStreamsRequest, count int) ([]api.StreamInfo, error) {
@@ -305,7 +324,7 @@ func (v *View) listRealmStreams(name string, request *api.ListStreamsRequest, co
 	if limit == 0 {
 		return nil, err
 	}
-	streams, err := found.log.ListStreams(replaceRealm(request.Prefix, name, found.realm), replaceRealm(after, name, found.realm), count, limit)
+	streams, err := v.listExportedStreams(&found, replaceRealm(request.Prefix, name, found.realm), replaceRealm(after, name, found.realm), count)
 	for index := range streams {
 		streams[index].Stream = replaceRealm(streams[index].Stream, found.realm, name)
 	}

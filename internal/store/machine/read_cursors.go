@@ -10,23 +10,27 @@ import (
 // AssignCursors sets the Cursor of events, which are of the realm or archive
 // with the given name, to their cursor in the merged order.
 func (v *View) AssignCursors(name string, events []api.Event) error {
-	local, err := v.loadFounding()
+	cursors, err := v.loadMergedCursors()
 	if err != nil {
 		return err
 	}
 	order := v.newOrder()
-	for index := range events {
-		id, ordinal, isMerged := v.findOrdinal(name, events[index].Position)
-		if !isMerged {
-			return fmt.Errorf("position %d of realm %q is not in the merged order", events[index].Position, name)
-		}
-		span, err := order.FindSpan(id, ordinal)
+	for eventIndex := range events {
+		index, err := v.findMergedIndex(order, name, events[eventIndex].Position)
 		if err != nil {
 			return err
 		}
-		events[index].Cursor = local.merged.encodeIndex(span.CursorOf(ordinal))
+		events[eventIndex].Cursor = cursors.current().encodeIndex(index)
 	}
 	return nil
+}
+
+func (v *View) findMergedIndex(order *mergelog.Order, name string, position api.Position) (api.Cursor, error) {
+	id, ordinal, isMerged := v.findOrdinal(name, position)
+	if !isMerged {
+		return 0, fmt.Errorf("position %d of realm %q is not in the merged order", position, name)
+	}
+	return v.findOrdinalIndex(order, id, ordinal)
 }
 
 // findOrdinal attributes a position up to the base of a history to the archive through which it was merged.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
@@ -25,8 +26,7 @@ const (
 // first unexamined position, which is a lower bound. So the cost depends on the
 // matches and the count of sources, not on the length of the history between them.
 type merger struct {
-	request *api.ReadEventsRequest
-	order   *mergelog.Order
+	*mergedReplay
 	// inputs is a heap by cursor, in the direction of request.
 	inputs              []*mergeInput
 	events              []api.Event
@@ -42,29 +42,33 @@ type mergeInput struct {
 	matches     []api.Event
 	chunkEvents int
 	// span and cursor locate matches[0], or else the next position of the scan.
+	// After readRemoteChunks they can precede both, so takeSpan may take nothing.
 	span   mergelog.Span
 	cursor api.Cursor
 }
 
-func (v *View) readMerged(request *api.ReadEventsRequest, maxBytes int) (api.EventPage, error) {
-	m := &merger{request: request, order: v.newOrder(), maxBytes: maxBytes}
+// mergeEvents returns a page whose cursors are indexes.
+func (r *mergedReplay) mergeEvents(maxBytes int) (api.EventPage, error) {
+	m, request := &merger{mergedReplay: r, maxBytes: maxBytes}, &r.request
 	head := m.order.End()
 	if request.Stale {
 		var err error
-		if head, err = v.findReadableHead(m.order, request.Filter.StreamPrefix); err != nil {
+		head, err = r.view.findReadableHead(m.order, &request.Filter)
+		if err != nil {
 			return api.EventPage{}, err
 		}
 	}
 	remaining := newWindow(request, head)
 	examined := m.narrowWindow(remaining)
-	if !examined.isEmpty() {
-		if err := m.openInputs(v, examined); err != nil {
-			return api.EventPage{}, err
-		}
-		// A page with events ends where a mirror is behind, and the next request waits.
-		if err := m.fillPage(); err != nil && (!errors.Is(err, ErrMirrorBehind) || len(m.events) == 0) {
-			return api.EventPage{}, err
-		}
+	err := m.readWindow(examined)
+	if err == nil && len(m.inputs) == 0 && len(m.events) < m.expectedCount && examined != remaining {
+		// The window had placeholders, abandoned events or events that the token covers, so the page reaches further.
+		m, examined = &merger{mergedReplay: r, maxBytes: maxBytes}, remaining
+		err = m.readWindow(examined)
+	}
+	// A page with events ends where a mirror is behind or events are deleted, and the next request waits or fails.
+	if err != nil && (!errors.Is(err, ErrMirrorBehind) && !event.IsDeleted(err) || len(m.events) == 0) {
+		return api.EventPage{}, err
 	}
 	if len(m.inputs) > 0 {
 		return api.EventPage{Events: m.events, Cursor: findCursorBefore(m.inputs[0].cursor, request.Backward)}, nil
@@ -72,13 +76,23 @@ func (v *View) readMerged(request *api.ReadEventsRequest, maxBytes int) (api.Eve
 	return api.EventPage{Events: m.events, Cursor: examined.findExitCursor(request.Backward), End: examined == remaining}, nil
 }
 
+func (m *merger) readWindow(examined window) error {
+	if examined.isEmpty() {
+		return nil
+	}
+	if err := m.openInputs(examined); err != nil {
+		return err
+	}
+	return m.fillPage()
+}
+
 // findReadableHead returns the end of the longest prefix of the order in which
-// this node holds every event that can match streamPrefix.
-func (v *View) findReadableHead(order *mergelog.Order, streamPrefix string) (api.Cursor, error) {
+// this node holds every event that can match filter.
+func (v *View) findReadableHead(order *mergelog.Order, filter *api.Filter) (api.Cursor, error) {
 	head := order.End()
 	for index := range v.state.histories {
 		history := &v.state.histories[index]
-		if !canMatchRealm(streamPrefix, history.Realm) {
+		if !filter.SelectsRealm(history.Realm) {
 			continue
 		}
 		found, err := v.openHistory(history)
@@ -97,15 +111,10 @@ func (v *View) findReadableHead(order *mergelog.Order, streamPrefix string) (api
 	return head, nil
 }
 
-// IsFiltered reports whether filter excludes any event.
-func IsFiltered(filter api.Filter) bool {
-	return filter.StreamPrefix != "" || len(filter.Types) > 0 || !filter.Since.IsZero() || !filter.Until.IsZero()
-}
-
 // narrowWindow returns the part of remaining that the page can reach. Without a
 // filter that is exactly the page, so no event is read in vain.
 func (m *merger) narrowWindow(remaining window) window {
-	if IsFiltered(m.request.Filter) {
+	if !m.request.Filter.IsZero() {
 		return remaining
 	}
 	count := min(remaining.last-remaining.after, api.Cursor(m.request.Limit))
@@ -116,8 +125,8 @@ func (m *merger) narrowWindow(remaining window) window {
 	return window{after: remaining.after, last: remaining.after + count}
 }
 
-// openInputs adds an input for each source that has events in examined.
-func (m *merger) openInputs(v *View, examined window) error {
+// openInputs adds an input for each source that has events in examined which the reader needs.
+func (m *merger) openInputs(examined window) error {
 	before, err := m.order.CountsAt(examined.after)
 	if err != nil {
 		return err
@@ -127,22 +136,20 @@ func (m *merger) openInputs(v *View, examined window) error {
 		return err
 	}
 	for id := range mergelog.Source(len(through)) {
-		name, realm := v.machine.realm, v.machine.realm
-		if id != mergelog.OwnSource {
-			history := &v.state.histories[id-firstMirrorIndex]
-			name, realm = history.Name, history.Realm
-		}
-		if before.Of(id) == through.Of(id) || !canMatchRealm(m.request.Filter.StreamPrefix, realm) {
+		realm, base := m.view.describeSource(id)
+		if before.Of(id) == through.Of(id) || !m.request.Filter.SelectsRealm(realm) {
 			continue
 		}
-		found, err := v.openSource(name)
+		first := max(base+api.Position(before.Of(id)), m.token.FindPoint(realm).Position) + 1
+		last := min(base+api.Position(through.Of(id)), m.findMergedEnd(id))
+		if first > last {
+			continue
+		}
+		found, err := m.view.openMergedSource(id)
 		if err != nil {
 			return err
 		}
-		input := &mergeInput{id: id, scan: scan{
-			source: found, request: m.request,
-			first: found.base + api.Position(before.Of(id)) + 1, last: found.base + api.Position(through.Of(id)),
-		}}
+		input := &mergeInput{id: id, scan: scan{view: m.view, source: found, request: &m.request, first: first, last: last}}
 		if err := m.locateInput(input); err != nil {
 			return err
 		}
@@ -169,6 +176,7 @@ func (m *merger) isPageFull() bool {
 }
 
 func (m *merger) fillPage() error {
+	m.readRemoteChunks()
 	for emptyReadCount := 0; len(m.inputs) > 0 && !m.isPageFull() && emptyReadCount < maxEmptyReads; {
 		input := m.inputs[0]
 		if len(input.matches) > 0 {
@@ -178,23 +186,34 @@ func (m *merger) fillPage() error {
 		} else if len(input.matches) == 0 && !input.isDone() {
 			emptyReadCount++
 		}
-		if len(input.matches) == 0 && input.isDone() {
-			heap.Pop(m)
-			continue
-		}
-		if err := m.locateInput(input); err != nil {
+		if err := m.advanceInput(input); err != nil {
 			return err
 		}
-		heap.Fix(m, 0)
 	}
 	return nil
 }
 
-// readChunk reads the next matches of input. With a filter, the share of each
+// advanceInput restores the heap after events were taken from its first input.
+func (m *merger) advanceInput(input *mergeInput) error {
+	if len(input.matches) == 0 && input.isDone() {
+		heap.Pop(m)
+		return nil
+	}
+	if err := m.locateInput(input); err != nil {
+		return err
+	}
+	heap.Fix(m, 0)
+	return nil
+}
+
+// readChunk reads the next matches of input. Unless the window is the page, the share of each
 // source in the page is unknown, so chunks start small and double.
 func (m *merger) readChunk(input *mergeInput) (err error) {
+	if input.isDone() {
+		return nil
+	}
 	maxEvents := m.request.Limit - len(m.events)
-	if IsFiltered(m.request.Filter) {
+	if m.expectedCount == 0 {
 		maxEvents = min(maxEvents, max(2*input.chunkEvents, maxEvents/len(m.inputs), minChunkEvents))
 		input.chunkEvents = maxEvents
 	}
@@ -213,7 +232,7 @@ func (m *merger) takeSpan(input *mergeInput) {
 		}
 		match.Cursor, m.byteCount = input.span.CursorOf(ordinal), m.byteCount+len(match.Data)+len(match.Metadata)
 	}
-	if count == m.expectedCount && len(m.events) == 0 {
+	if count > 0 && count == m.expectedCount && len(m.events) == 0 {
 		m.events = input.matches[:count]
 	} else {
 		m.events = append(slices.Grow(m.events, max(0, m.expectedCount-len(m.events))), input.matches[:count]...)

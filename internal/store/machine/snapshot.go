@@ -1,13 +1,15 @@
 package machine
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"syscall"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
@@ -18,6 +20,7 @@ func (m *Machine) Checkpoint() (manifest []byte, sync func() error, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	m.hasNewFloor.Store(false)
 	return current.Encode(), m.syncLogs, nil
 }
 
@@ -33,6 +36,7 @@ func (m *Machine) syncLogs() error {
 func (m *Machine) CheckpointRecorded(encoded []byte) {
 	if manifest, err := DecodeManifest(encoded); err == nil {
 		m.own.SetStable(manifest.OwnMark.Position)
+		m.setRecordedState(manifest.state)
 	}
 }
 
@@ -54,6 +58,13 @@ func (m *Machine) Restore(encoded []byte) error {
 	if err != nil {
 		return err
 	}
+	if len(encoded) > 0 && m.findLastAbsent() > manifest.Floor().Position {
+		m.abandonedManifest = encoded
+		return core.ErrInstallIncomplete
+	}
+	if len(encoded) > 0 && m.hasMergeGapAfter(manifest.state.archive.mergeFloor) {
+		return fmt.Errorf("%w: log %s lacks records that its checkpoint needs", bincodec.ErrCorrupt, MergeLogName)
+	}
 	if err := errors.Join(checkReaches(m.realm, m.own, manifest.OwnMark), checkReaches(MergeLogName, m.merge, manifest.MergeMark)); err != nil {
 		return err
 	}
@@ -66,23 +77,24 @@ func (m *Machine) Restore(encoded []byte) error {
 			}
 		}
 		m.endStaging()
+		m.setRecordedState(manifest.state)
 	}
 	m.replaceState(manifest.state)
 	return nil
 }
 
-// checkReaches returns codec.ErrCorrupt if log ends before mark or has another
+// checkReaches returns bincodec.ErrCorrupt if log ends before mark or has another
 // hash there. A damaged block at mark passes, because it can be repaired.
 func checkReaches(name string, log WritableLog, mark event.Mark) error {
 	if end := log.End(); end < mark.Position {
-		return fmt.Errorf("%w: log %s ends at position %d, before its checkpoint at %d", codec.ErrCorrupt, name, end, mark.Position)
+		return fmt.Errorf("%w: log %s ends at position %d, before its checkpoint at %d", bincodec.ErrCorrupt, name, end, mark.Position)
 	}
 	local, err := log.MarkAt(mark.Position)
-	if errors.Is(err, codec.ErrCorrupt) {
+	if errors.Is(err, bincodec.ErrCorrupt) {
 		return nil
 	}
 	if err == nil && local != mark {
-		err = fmt.Errorf("%w: log %s has %v where its checkpoint has %v", codec.ErrCorrupt, name, local, mark)
+		err = fmt.Errorf("%w: log %s has %v where its checkpoint has %v", bincodec.ErrCorrupt, name, local, mark)
 	}
 	return err
 }
@@ -102,10 +114,25 @@ func (m *Machine) Install(ctx context.Context, encoded []byte) error {
 	}
 	m.endStaging()
 	m.own.SetStable(manifest.OwnMark.Position)
-	if err := m.installLog(ctx, m.realm, m.own, m.View().state.ownEnd, manifest.OwnMark); err != nil {
+	m.setRecordedState(state{})
+	m.acceptedFloor.Store(0)
+	m.installedFloor.Store(uint64(manifest.Floor().Position))
+	m.partialIndex = 0
+	if len(encoded) > 0 && bytes.Equal(encoded, m.abandonedManifest) {
+		return fmt.Errorf("%w: the own log awaits a later snapshot", ErrMirrorBehind)
+	}
+	restart := func() error { return m.startAtFloor(manifest.Floor()) }
+	if err := restart(); err != nil {
 		return err
 	}
-	if err := m.installLog(ctx, MergeLogName, m.merge, m.View().state.mergeTip.End, manifest.MergeMark); err != nil {
+	if err := m.installLog(ctx, m.realm, m.own, m.View().state.ownEnd, manifest.OwnMark, restart); err != nil {
+		return err
+	}
+	restart = func() error { return m.startMergeLog(manifest.state.archive.mergeFloor) }
+	if err := restart(); err != nil {
+		return err
+	}
+	if err := m.installLog(ctx, MergeLogName, m.merge, m.View().state.mergeTip.End, manifest.MergeMark, restart); err != nil {
 		return err
 	}
 	if err := m.syncLogs(); err != nil {
@@ -116,12 +143,21 @@ func (m *Machine) Install(ctx context.Context, encoded []byte) error {
 	return nil
 }
 
-func (m *Machine) installLog(ctx context.Context, name string, log WritableLog, applied api.Position, target event.Mark) error {
+// installLog calls restart after each truncation.
+func (m *Machine) installLog(ctx context.Context, name string, log WritableLog, applied api.Position, target event.Mark, restart func() error) error {
+	if target.Position < applied {
+		if err := m.announceDiscard(log, target.Position); err != nil {
+			return err
+		}
+	}
 	return m.fillLog(ctx, name, log, applied, target, func(keep api.Position) error {
 		if keep < applied {
 			m.needsInstall = true
 			m.replaceState(newEmptyState())
 		}
-		return log.Truncate(keep)
+		if err := log.Truncate(keep); err != nil {
+			return err
+		}
+		return restart()
 	})
 }

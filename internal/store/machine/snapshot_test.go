@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
-	"github.com/kolvana/realmlog/internal/transfer"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // newLeader returns a node of ownRealm with several blocks of own events, interleaved with a mirror.
@@ -101,11 +101,11 @@ func TestApplyReplacesLeftoverEventsThatDiffer(t *testing.T) {
 
 func TestRestoreRefusesLogsThatDoNotReachTheCheckpoint(t *testing.T) {
 	manifest := newLeader(t).SaveCheckpoint()
-	require.ErrorIs(t, machinetest.NewRealm(t, ownRealm, 10).Restore(manifest), codec.ErrCorrupt)
-	require.ErrorIs(t, machinetest.NewRealm(t, ownRealm, 3000).Restore(manifest), codec.ErrCorrupt)
+	require.ErrorIs(t, machinetest.NewRealm(t, ownRealm, 10).Restore(manifest), bincodec.ErrCorrupt)
+	require.ErrorIs(t, machinetest.NewRealm(t, ownRealm, 3000).Restore(manifest), bincodec.ErrCorrupt)
 	err := machinetest.NewRealm(t, "other", 0).Restore(manifest)
 	require.ErrorContains(t, err, `belongs to realm "hq"`)
-	require.NotErrorIs(t, err, codec.ErrCorrupt)
+	require.NotErrorIs(t, err, bincodec.ErrCorrupt)
 }
 
 func TestApplyCanBeRepeatedAfterFullDisk(t *testing.T) {
@@ -133,14 +133,14 @@ func TestApplyCanBeRepeatedAfterFullDisk(t *testing.T) {
 
 func TestNewerFormatsAreRefused(t *testing.T) {
 	node := machinetest.NewRealm(t, ownRealm, 0)
-	require.ErrorIs(t, node.Apply([]core.Entry{{Commands: [][]byte{{200}}}}), codec.ErrNewerFormat)
-	require.ErrorIs(t, node.Restore(codec.EncodeEnvelope(200, nil)), codec.ErrNewerFormat)
+	require.ErrorIs(t, node.Apply([]core.Entry{{Commands: [][]byte{{200}}}}), bincodec.ErrNewerFormat)
+	require.ErrorIs(t, node.Restore(bincodec.EncodeEnvelope(200, nil)), bincodec.ErrNewerFormat)
 }
 
 func FuzzDecodeManifest(f *testing.F) {
 	f.Add(newLeader(f).SaveCheckpoint()[5:])
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if manifest, err := machine.DecodeManifest(codec.EncodeEnvelope(1, payload)); err == nil {
+		if manifest, err := machine.DecodeManifest(bincodec.EncodeEnvelope(1, payload)); err == nil {
 			decoded, err := machine.DecodeManifest(manifest.Encode())
 			require.NoError(t, err)
 			require.Equal(t, manifest, decoded)

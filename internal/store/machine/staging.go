@@ -4,12 +4,14 @@ import (
 	"errors"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
 // Staging writes a backup into the logs of a Machine whose realm is not
-// founded. Nothing is readable until consensus installs the resulting manifest.
+// bootstrapped. Nothing is readable until consensus installs the resulting manifest.
 type Staging struct {
 	// IsFullBackup says that the backup has the realm's merged order, and not only its own log. Set it before Finish.
 	IsFullBackup bool
@@ -17,21 +19,42 @@ type Staging struct {
 	machine  *Machine
 	manifest Manifest
 	logs     []Log
+	// ownMark is the end of the own log, which ExtendOwnLog moves beyond that in manifest.
+	ownMark event.Mark
+}
+
+// CheckBackupRealm refuses the manifest of a backup of another realm.
+func (m *Machine) CheckBackupRealm(manifest Manifest) error {
+	if manifest.Realm != m.realm {
+		return api.Errorf(api.CodeFailedPrecondition, "the backup is of realm %q, but this node belongs to realm %q", manifest.Realm, m.realm)
+	}
+	return nil
 }
 
 // StartStaging prepares the logs for the backup that manifest describes. Blocks
 // that an earlier Staging wrote are kept as far as they match.
 func (m *Machine) StartStaging(manifest Manifest) (*Staging, error) {
-	if manifest.Realm != m.realm {
-		return nil, api.Errorf(api.CodeFailedPrecondition, "the backup is of realm %q, but this node belongs to realm %q", manifest.Realm, m.realm)
+	if err := m.CheckBackupRealm(manifest); err != nil {
+		return nil, err
 	}
-	s := &Staging{machine: m, manifest: manifest}
+	manifest.state = manifest.state.removePlacements()
+	s := &Staging{machine: m, manifest: manifest, ownMark: manifest.OwnMark}
 	return s, s.runStep(func() (err error) {
 		s.logs, err = m.openLogs(&manifest.state)
 		for _, log := range s.logs {
+			if absent := log.Events.ListAbsent(); len(absent) > 0 && log.Indexed != m.own {
+				err = errors.Join(err, log.Writable().Truncate(0))
+			}
 			if damaged := log.Events.Damaged(); len(damaged) > 0 {
 				err = errors.Join(err, log.Writable().Truncate(damaged[0].First-1))
 			}
+			if log.History != nil && log.Events.End() < log.History.Deleted.Floor.Position {
+				err = errors.Join(err, log.Indexed.SkipTo(log.History.Deleted.Floor))
+			}
+		}
+		if err == nil {
+			m.useCheckpoint(manifest.state.deleted)
+			err = m.startAtFloor(manifest.Floor())
 		}
 		return err
 	})
@@ -41,13 +64,13 @@ func (m *Machine) StartStaging(manifest Manifest) (*Staging, error) {
 func (m *Machine) endStaging() {
 	m.stagingMutex.Lock()
 	defer m.stagingMutex.Unlock()
-	m.isFounded = true
+	m.isBootstrapped = true
 }
 
 func (s *Staging) runStep(step func() error) error {
 	s.machine.stagingMutex.Lock()
 	defer s.machine.stagingMutex.Unlock()
-	if s.machine.isFounded {
+	if s.machine.isBootstrapped {
 		return api.Errorf(api.CodeFailedPrecondition, "realm %q is already founded", s.machine.realm)
 	}
 	return step()
@@ -78,8 +101,34 @@ func truncateIfLonger(log WritableLog, end api.Position) error {
 	return nil
 }
 
+// ExtendOwnLog lets fetch append the events that follow the backup, after all of its blocks. An incomplete last append is dropped.
+func (s *Staging) ExtendOwnLog(fetch func(transfer.Sink) error) error {
+	own := s.machine.own
+	if err := s.runStep(func() error { return truncateIfLonger(own, s.ownMark.Position) }); err != nil {
+		return err
+	}
+	if err := fetch(stagingSink{Sink: own, staging: s}); err != nil {
+		return err
+	}
+	return s.runStep(func() (err error) {
+		s.ownMark, err = own.BoundaryAt(own.End())
+		s.logs[0].Committed = s.ownMark.Position
+		return err
+	})
+}
+
+// stagingSink writes only until the realm is bootstrapped.
+type stagingSink struct {
+	transfer.Sink
+	staging *Staging
+}
+
+func (s stagingSink) AppendBlock(raw []byte, verifyChain bool) error {
+	return s.staging.runStep(func() error { return s.Sink.AppendBlock(raw, verifyChain) })
+}
+
 // Finish starts an incarnation with the random id, makes the logs durable and returns
-// the manifest with which to found the realm.
+// the manifest with which to bootstrap the realm.
 //
 // Unless fenceID is empty, the backup must end with the RealmRestored event of that fence,
 // and incarnation describes the fence. The restore still starts its own incarnation:
@@ -91,7 +140,8 @@ func (s *Staging) Finish(id, fenceID string) (manifest Manifest, incarnation api
 				return err
 			}
 		}
-		if incarnation, err = s.describeIncarnation(id, fenceID); err != nil {
+		incarnation, err = s.describeIncarnation(id, fenceID)
+		if err != nil {
 			return err
 		}
 		if fenceID != "" {
@@ -112,7 +162,7 @@ func (s *Staging) Finish(id, fenceID string) (manifest Manifest, incarnation api
 }
 
 func (s *Staging) startIncarnation(id string) error {
-	start, err := planIncarnation(s.machine.own, s.machine.realm, s.manifest.OwnMark, id)
+	start, err := planIncarnation(s.machine.own, s.machine.realm, s.ownMark, id)
 	if err != nil {
 		return err
 	}
@@ -124,7 +174,7 @@ func (s *Staging) startIncarnation(id string) error {
 }
 
 func (s *Staging) describeIncarnation(id, fenceID string) (api.Incarnation, error) {
-	start, err := planIncarnation(s.machine.own, s.machine.realm, s.manifest.OwnMark, id)
+	start, err := planIncarnation(s.machine.own, s.machine.realm, s.ownMark, id)
 	incarnation := api.Incarnation{Realm: s.manifest.Realm, ID: id, ParentPosition: start.Parent.Position, ParentTime: start.Time}
 	if err != nil || fenceID == "" {
 		return incarnation, err
@@ -150,4 +200,13 @@ func (s *Staging) buildManifest() (Manifest, error) {
 	}
 	manifest.state.ownEnd, manifest.state.commitTime, manifest.state.fullNodes = last.Position, last.Time, nil
 	return manifest, err
+}
+
+// CheckRestorable returns api.CodeFailedPrecondition if the readable part of the mirror of origin is filtered.
+func (v *View) CheckRestorable(origin string) error {
+	found, err := v.openSource(origin)
+	if err != nil || found.readable == 0 {
+		return err
+	}
+	return checkRestorable(found.log, origin, found.readable)
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
-	"github.com/kolvana/realmlog/internal/storage"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
@@ -19,27 +21,35 @@ var ErrMirrorBehind = errors.New("this node is still copying the mirror from its
 // IsBlocked reports whether err ends by itself: a block is repaired from a
 // peer, a mirror arrives, or an operator frees disk space.
 func IsBlocked(err error) bool {
-	return err != nil && (errors.Is(err, codec.ErrCorrupt) || errors.Is(err, ErrMirrorBehind) || errors.Is(err, syscall.ENOSPC))
+	return err != nil && (errors.Is(err, bincodec.ErrCorrupt) || errors.Is(err, ErrMirrorBehind) || errors.Is(err, syscall.ENOSPC))
 }
 
 // View is the immutable state of a Machine after some entry. Its reads neither
-// wait nor contact other nodes. They may return ErrMirrorBehind and codec.ErrCorrupt.
+// wait nor contact other nodes. They may return ErrMirrorBehind and bincodec.ErrCorrupt.
 type View struct {
 	machine     *Machine
 	state       state
 	mergeReader *mergelog.Reader
+	// pinnedSource, if set, is a mirror as of the watermark of the peer for which this view reads.
+	pinnedSource *source
 }
 
 // Position returns the end of the own log.
 func (v *View) Position() api.Position { return v.state.ownEnd }
 
+// CommitTime returns the latest commit time of the realm's own log.
+func (v *View) CommitTime() time.Time { return v.state.commitTime }
+
+// FormatVersion returns the realm's format version.
+func (v *View) FormatVersion() format.Version { return v.state.format }
+
 // Cursor returns the end of the merged order, or 0 while damage to the logs hides it.
 func (v *View) Cursor() api.Cursor {
-	local, err := v.loadFounding()
+	cursors, err := v.loadMergedCursors()
 	if err != nil {
 		return 0
 	}
-	return local.merged.encodeIndex(v.newOrder().End())
+	return cursors.current().encodeIndex(v.newOrder().End())
 }
 
 func (v *View) newOrder() *mergelog.Order {
@@ -95,11 +105,14 @@ func (v *View) Lineage(realm string) (_ Lineage, err error) {
 	return loadLineage(found.log, found.realm, found.readable)
 }
 
-// CheckMirrorsWhole returns an error that names a mirror or archive of which
+// CheckMirrorsCaughtUp returns an error that names a mirror or archive of which
 // this node lacks a committed event, or nil if there is none.
-func (v *View) CheckMirrorsWhole() error {
+func (v *View) CheckMirrorsCaughtUp() error {
 	for index := range v.state.histories {
-		found, err := v.openWholeHistory(&v.state.histories[index])
+		found, err := v.openCaughtUpHistory(&v.state.histories[index])
+		if err == nil {
+			err = v.machine.checkAssignedSegments(&v.state.histories[index])
+		}
 		if err != nil {
 			return err
 		}
@@ -114,8 +127,10 @@ func (v *View) CheckMirrorsWhole() error {
 type source struct {
 	// name differs from realm in an archive.
 	name, realm string
+	// number is Origin.Number.
+	number uint64
 	// log is nil for a declared origin without a history; committed is then 0.
-	log                       *storage.Log
+	log                       *indexedlog.Log
 	base, readable, committed api.Position
 }
 
@@ -136,6 +151,9 @@ func newUnknownRealmError(realm string) error {
 }
 
 func (v *View) openSource(name string) (source, error) {
+	if v.pinnedSource != nil && name == v.pinnedSource.name {
+		return *v.pinnedSource, nil
+	}
 	if name == v.machine.realm {
 		return source{name: name, realm: name, log: v.machine.own, readable: v.state.ownEnd, committed: v.state.ownEnd}, nil
 	}
@@ -150,13 +168,17 @@ func (v *View) openSource(name string) (source, error) {
 
 func (v *View) openHistory(history *History) (source, error) {
 	log, result, err := v.machine.CheckHistory(history)
-	return source{
-		name: history.Name, realm: history.Realm, log: log,
-		base: history.Base.Position, readable: result.Readable, committed: history.Watermark.Position,
-	}, err
+	found := source{
+		name: history.Name, realm: history.Realm, number: history.Number, log: log,
+		base: history.Base.Position, readable: max(result.Readable, result.shown), committed: history.Watermark.Position,
+	}
+	if err == nil && result.Readable < result.shown {
+		err = found.newBehindError()
+	}
+	return found, err
 }
 
-func (v *View) openWholeHistory(history *History) (source, error) {
+func (v *View) openCaughtUpHistory(history *History) (source, error) {
 	found, err := v.openHistory(history)
 	if err == nil {
 		_, err = found.resolveLimit(false)
@@ -178,11 +200,12 @@ func (v *View) findCurrentHistory(origin string) (*History, error) {
 }
 
 // openLastArchive returns the latest archive of origin, or the zero source if it
-// has none. It fails unless all of its archives are whole, and makes them durable.
+// has none. It fails unless all of its archives are complete, and makes them durable.
 func (v *View) openLastArchive(origin string) (last source, err error) {
 	for index := range v.state.histories {
 		if history := &v.state.histories[index]; history.Realm == origin && history.IsArchive() {
-			if last, err = v.openWholeHistory(history); err == nil {
+			last, err = v.openCaughtUpHistory(history)
+			if err == nil {
 				_, err = last.log.Sync()
 			}
 			if err != nil {

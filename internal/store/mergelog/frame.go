@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 )
 
 const cachedFrameCount = 8
@@ -98,7 +98,7 @@ func (r *Reader) findFrame(t target, end api.Position) (*frame, error) {
 		return nil, err
 	}
 	if !loaded.contains(t) {
-		return nil, fmt.Errorf("%w: merge frame at record %d lacks event %d of source %d", codec.ErrMalformed, first, t.ordinal, t.source)
+		return nil, fmt.Errorf("%w: merge frame at record %d lacks event %d of source %d", bincodec.ErrMalformed, first, t.ordinal, t.source)
 	}
 	r.frames[r.loadCount.Add(1)%cachedFrameCount].Store(loaded)
 	return loaded, nil
@@ -109,24 +109,42 @@ func (r *Reader) findFrame(t target, end api.Position) (*frame, error) {
 // the same, and stay cached, while the log grows.
 func (r *Reader) searchFrameStart(t target, end api.Position) (api.Position, error) {
 	first := api.Position(1)
+	// A search for a local frame must not read the deleted ones.
+	var lowerBound api.Position
+	if last, isAbsent := r.log.FindExtentEnd(1); isAbsent {
+		localStart := 1 + (last+recordsPerFrame-1)/recordsPerFrame*recordsPerFrame
+		if isBefore, _ := r.startsBefore(localStart, t, end); isBefore {
+			lowerBound = localStart
+		}
+	}
 	for bit := bits.Len64(uint64(end/recordsPerFrame)) - 1; bit >= 0; bit-- {
 		probe := first + recordsPerFrame<<bit
-		if probe > end {
+		if probe <= lowerBound {
+			first = probe
 			continue
 		}
-		block, err := r.log.ReadBlock(probe, eventlog.AllColumns)
+		isBefore, err := r.startsBefore(probe, t, end)
 		if err != nil {
 			return 0, err
 		}
-		_, counts, err := openRecord(block.Event(int(probe-block.First())).Data, true)
-		if err != nil {
-			return 0, err
-		}
-		if t.isAfter(counts) {
+		if isBefore {
 			first = probe
 		}
 	}
 	return first, nil
+}
+
+// startsBefore reports whether there is a frame at position first, up to end, that starts before t.
+func (r *Reader) startsBefore(first api.Position, t target, end api.Position) (bool, error) {
+	if first > end {
+		return false, nil
+	}
+	block, err := r.log.ReadBlock(first, eventlog.AllColumns)
+	if err != nil {
+		return false, err
+	}
+	_, counts, err := openRecord(block.Event(int(first-block.First())).Data, true)
+	return err == nil && t.isAfter(counts), err
 }
 
 func (r *Reader) loadFrame(first, last api.Position) (*frame, error) {

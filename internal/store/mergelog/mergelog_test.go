@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 )
 
 // buildLog writes recordCount records with the runs of nextRuns, which may also add own events.
@@ -21,7 +21,8 @@ func buildLog(t testing.TB, disk vfs.FS, recordCount int, nextRuns func(recordIn
 		runs := nextRuns(index, &ownCount)
 		var record api.Event
 		record, tip = tip.Extend(ownCount, runs)
-		if records = append(records, record); len(records) == 1000 || index == recordCount-1 {
+		records = append(records, record)
+		if len(records) == 1000 || index == recordCount-1 {
 			require.NoError(t, log.Append(records))
 			records = records[:0]
 		}

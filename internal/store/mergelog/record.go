@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 )
 
 const (
@@ -83,7 +83,7 @@ func appendCounts(buffer []byte, counts Counts) []byte {
 	return buffer
 }
 
-func readCounts(reader *codec.Reader) Counts {
+func readCounts(reader *bincodec.Reader) Counts {
 	counts := make(Counts, reader.Count())
 	for index := range counts {
 		counts[index] = reader.Uvarint()
@@ -104,7 +104,7 @@ func AppendTip(buffer []byte, tip Tip) []byte {
 }
 
 // ReadTip reads what AppendTip wrote.
-func ReadTip(reader *codec.Reader) Tip {
+func ReadTip(reader *bincodec.Reader) Tip {
 	return Tip{End: api.Position(reader.Uvarint()), counts: readCounts(reader)}
 }
 
@@ -131,10 +131,10 @@ func (t Tip) Extend(ownCount uint64, runs []Run) (api.Event, Tip) {
 }
 
 // openRecord returns a reader at the runs of a record, and its counts if it starts a frame.
-func openRecord(data []byte, startsFrame bool) (*codec.Reader, Counts, error) {
-	reader := codec.NewReader(data)
+func openRecord(data []byte, startsFrame bool) (*bincodec.Reader, Counts, error) {
+	reader := bincodec.NewReader(data)
 	if version := reader.Byte(); version > recordVersion {
-		return nil, nil, fmt.Errorf("%w: merge record version %d", codec.ErrNewerFormat, version)
+		return nil, nil, fmt.Errorf("%w: merge record version %d", bincodec.ErrNewerFormat, version)
 	}
 	var counts Counts
 	if startsFrame {
@@ -143,7 +143,7 @@ func openRecord(data []byte, startsFrame bool) (*codec.Reader, Counts, error) {
 	return reader, counts, reader.Err()
 }
 
-func readRun(reader *codec.Reader) (Run, error) {
+func readRun(reader *bincodec.Reader) (Run, error) {
 	source, count := reader.Uvarint(), reader.Uvarint()
 	if source >= MaxSources || count == 0 {
 		reader.Fail()

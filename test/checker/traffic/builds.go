@@ -5,16 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/test/checker"
 )
 
 // jobScript runs for up to 2.9 s. The last digit of the partition selects the duration and the outcome.
-const jobScript = `digit=$((REALMLOG_PARAM_NUMBER % 10))
+// On the recorder's machine, a second process of the job writes checker.ProcessSamplesFileName until it is killed.
+const jobScript = `if [ -d "${PROCESS_SAMPLES%/*}" ]; then
+	while read -r uptime _ < /proc/uptime && echo "$REALMLOG_PARTITION $REALMLOG_RUN_ID $uptime" >> "$PROCESS_SAMPLES"; do sleep 0.1; done &
+fi
+digit=$((REALMLOG_PARAM_NUMBER % 10))
 sleep "$((digit / 4)).$digit"
 echo "$REALMLOG_RUN_ID" > "$REALMLOG_OUTPUT"
 case "$digit/$REALMLOG_ATTEMPT" in 1/1 | 5/1 | 2/*) exit 1; esac`
@@ -22,15 +28,30 @@ case "$digit/$REALMLOG_ATTEMPT" in 1/1 | 5/1 | 2/*) exit 1; esac`
 func (s *Session) hasBuilds() bool { return s.workload.BuildRequestsPerSecond > 0 }
 
 func (s *Session) applyJobs(ctx context.Context, local *realm) error {
+	samplesPath, err := filepath.Abs(filepath.Join(s.history.Directory, checker.ProcessSamplesFileName))
+	if err != nil {
+		return err
+	}
 	defineJob := func(name string, inputs ...string) api.Job {
 		return api.Job{
 			Name: s.manifest.Scope + "-" + name, Partition: s.manifest.Scope + "/" + name + "/{number}", Inputs: inputs,
 			Command: []string{"sh", "-c", jobScript}, MaxAttempts: 2, RetryBackoff: api.Duration(100 * time.Millisecond),
+			Env: map[string]string{"PROCESS_SAMPLES": samplesPath},
 		}
 	}
 	rollup := defineJob("rollup")
+	jobs := []api.Job{rollup, defineJob("forecast", rollup.Partition)}
+	if s.hasChains() {
+		jobs = append(jobs, s.listPipelineJobs(local)...)
+	}
+	if local.Name == fleet.HQ {
+		// No want names this job. Its input permits a site with a filtered mirror to want the partitions of headquarters.
+		declaration := defineJob("declaration", "@"+fleet.HQ+"/"+s.manifest.Scope+"/{stage}/{number}")
+		declaration.Partition, declaration.Realms = declaration.Partition+"/{stage}", []string{"site-*"}
+		jobs = append(jobs, declaration)
+	}
 	return fleet.Poll(ctx, func() error {
-		_, err := local.client.ApplyJobs(ctx, api.ApplyJobsRequest{Jobs: []api.Job{rollup, defineJob("forecast", rollup.Partition)}})
+		_, err := local.client.ApplyJobs(ctx, api.ApplyJobsRequest{Jobs: jobs})
 		return err
 	})
 }

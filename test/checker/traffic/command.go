@@ -99,6 +99,9 @@ func (c commandStore) Append(ctx context.Context, appends ...api.StreamAppend) (
 		"append", part.Stream, "--id", event.ID, "--type", event.Type, "--data-file=-", "--metadata", string(event.Metadata), fmt.Sprint("--seal=", event.Seal),
 		fmt.Sprint("--expected-version=", cmp.Or(expectedVersionNames[part.ExpectedVersion], any(part.ExpectedVersion))),
 	}
+	if part.ExpectedHistory != 0 {
+		arguments = append(arguments, "--expected-history", part.ExpectedHistory.String())
+	}
 	err := runCommand(ctx, c, arguments, event.Data, api.CodeOutcomeUnknown, func(result api.AppendResult) bool {
 		results = append(results, result)
 		return true

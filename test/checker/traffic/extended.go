@@ -16,7 +16,7 @@ import (
 
 // ExtendedWorkload adds listings, backward replays, time filters, filters of the
 // merged order and long pages. It sends them and the other requests through HTTP, unary
-// gRPC, the KurrentDB client and the command line. With builds, it also queries
+// gRPC, the KurrentDB client and the command line, and replays as Arrow too. With builds, it also queries
 // their state. It requires TLS, users with passwords, and all realms in Config.HTTPAddresses.
 type ExtendedWorkload struct {
 	// OperationsPerSecond is per realm.
@@ -55,6 +55,7 @@ func (s *Session) connectExtendedEndpoints(local *realm, status api.Status) erro
 			target.name, target.traits.IsRestricted = target.name+" "+member.Name, user != s.admin
 			local.extendedEndpoints = append(local.extendedEndpoints, target)
 		}
+		local.arrowEndpoints = append(local.arrowEndpoints, newArrowEndpoints(newHTTPStore(member.HTTPAddress, credentials), member.Name, user != s.admin)...)
 	}
 	return nil
 }
@@ -73,6 +74,7 @@ func (s *Session) startExtendedLoad(ctx context.Context, seeds *rand.Rand) {
 			s.startSubscriber(ctx, DeriveRandom(seeds), local, local.chooseExtendedEndpoint, checker.Replay{})
 		}
 	}
+	s.startArrowReplays(ctx)
 	if !s.hasBuilds() {
 		return
 	}
@@ -197,7 +199,7 @@ func collectEvents(sequence func(func(api.Event, error) bool)) (events []api.Eve
 }
 
 var errorCodePattern = regexp.MustCompile(`\b(invalid_argument|too_large|unauthenticated|permission_denied|not_found|unknown_realm|wrong_expected_version|` +
-	`event_id_conflict|stream_sealed|failed_precondition|overloaded|unavailable|owner_unreachable|disk_full|outcome_unknown|internal): `)
+	`event_id_conflict|event_id_expired|events_deleted|stream_sealed|failed_precondition|overloaded|unavailable|owner_unreachable|disk_full|outcome_unknown|internal): `)
 
 // parseErrorText returns an error with the first code that text names, or else with fallback.
 func parseErrorText(text string, fallback api.Code) error {

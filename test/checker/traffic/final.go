@@ -29,12 +29,18 @@ func (s *Session) CompleteHistory(ctx context.Context, settleTimeout time.Durati
 	s.manifest.LoadEnd, s.manifest.LacksFinalState = s.Elapsed(), true
 	s.cancelLoops()
 	s.loops.Wait()
+	if s.hasChains() {
+		return s.completeChainHistory(ctx, settleTimeout)
+	}
 	if err := s.history.Close(s.manifest); err != nil {
 		return err
 	}
 	s.reportProgress("the load has ended")
 	if err := s.waitUntilSettled(ctx, settleTimeout); err != nil {
 		return err
+	}
+	if err := s.drainConsumerGroups(ctx, settleTimeout); err != nil {
+		return fmt.Errorf("last member of a consumer group: %w", err)
 	}
 	return s.saveFinalState(ctx)
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/workload"
+	"github.com/kolvana/realmlog/internal/event/workload"
 	"github.com/kolvana/realmlog/test/checker"
 )
 

@@ -46,6 +46,7 @@ type httpEvent struct {
 	Version        api.Version     `json:"version,omitzero"`
 	Position       api.Position    `json:"position,omitzero"`
 	Cursor         api.Cursor      `json:"cursor,omitzero"`
+	History        api.HistoryID   `json:"history,omitzero"`
 	Time           time.Time       `json:"time,omitzero"`
 }
 
@@ -59,7 +60,7 @@ func decodeEvents(encoded ...httpEvent) (events []api.Event) {
 			content.Metadata = event.BinaryMetadata
 		}
 		events = append(events, api.Event{
-			NewEvent: content, Stream: event.Stream, Version: event.Version, Position: event.Position, Cursor: event.Cursor, Time: event.Time,
+			NewEvent: content, Stream: event.Stream, Version: event.Version, Position: event.Position, Cursor: event.Cursor, History: event.History, Time: event.Time,
 		})
 	}
 	return events
@@ -73,6 +74,8 @@ type httpAnswer struct {
 	LastVersion api.Version        `json:"last_version"`
 	Sealed      bool               `json:"sealed"`
 	Cursor      api.Cursor         `json:"cursor"`
+	History     api.HistoryID      `json:"history"`
+	Token       api.Token          `json:"token"`
 	End         bool               `json:"end"`
 }
 
@@ -100,6 +103,9 @@ func (h httpStore) Append(ctx context.Context, appends ...api.StreamAppend) ([]a
 		}
 		expectedVersion := cmp.Or(expectedVersionNames[part.ExpectedVersion], any(part.ExpectedVersion))
 		parts = append(parts, map[string]any{"stream": part.Stream, "expected_version": expectedVersion, "events": events})
+		if part.ExpectedHistory != 0 {
+			parts[len(parts)-1]["expected_history"] = part.ExpectedHistory
+		}
 	}
 	answer, err := h.fetchAnswer(ctx, http.MethodPost, "/v1/append", map[string]any{"appends": parts}, api.CodeOutcomeUnknown)
 	return answer.Results, err
@@ -123,7 +129,7 @@ func (h httpStore) ReadStream(ctx context.Context, request api.ReadStreamRequest
 		query.Set("direction", "backward")
 	}
 	answer, err := h.fetchAnswer(ctx, http.MethodGet, "/v1/streams/"+request.Stream+"?"+query.Encode(), nil, api.CodeUnavailable)
-	return api.StreamPage{Events: decodeEvents(answer.Events...), LastVersion: answer.LastVersion, Sealed: answer.Sealed}, err
+	return api.StreamPage{Events: decodeEvents(answer.Events...), LastVersion: answer.LastVersion, Sealed: answer.Sealed, History: answer.History}, err
 }
 
 // buildReplayQuery leaves out request.After.
@@ -164,20 +170,21 @@ func (h httpStore) ListStreams(ctx context.Context, request api.ListStreamsReque
 
 func (h httpStore) SubscribeEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		if err := h.receiveServerSentEvents(ctx, request, yield); err != nil {
+		receive := func(_ string, event api.Event) bool { return yield(event, nil) }
+		if err := h.receiveServerSentEvents(ctx, request, fmt.Sprint(request.After), receive); err != nil {
 			yield(api.Event{}, api.AsError(err, api.CodeUnavailable))
 		}
 	}
 }
 
-// receiveServerSentEvents returns nil only if yield returned false.
-func (h httpStore) receiveServerSentEvents(ctx context.Context, request api.ReadEventsRequest, yield func(api.Event, error) bool) error {
+// receiveServerSentEvents returns nil only if receive returned false.
+func (h httpStore) receiveServerSentEvents(ctx context.Context, request api.ReadEventsRequest, lastEventID string, receive func(id string, event api.Event) bool) error {
 	subscription, err := http.NewRequestWithContext(ctx, http.MethodGet, h.baseURL+"/v1/events?"+buildReplayQuery(request).Encode(), nil)
 	if err != nil {
 		return err
 	}
 	subscription.Header.Set("Accept", "text/event-stream")
-	subscription.Header.Set("Last-Event-ID", fmt.Sprint(request.After))
+	subscription.Header.Set("Last-Event-ID", lastEventID)
 	response, err := h.client.Do(subscription)
 	if err != nil {
 		return err
@@ -187,6 +194,9 @@ func (h httpStore) receiveServerSentEvents(ctx context.Context, request api.Read
 		line, err := reader.ReadBytes('\n')
 		if err != nil {
 			return io.ErrUnexpectedEOF
+		}
+		if id, isID := bytes.CutPrefix(line, []byte("id: ")); isID {
+			lastEventID = string(bytes.TrimSpace(id))
 		}
 		// The body of a refusal is one line without the prefix.
 		data, isData := bytes.CutPrefix(line, []byte("data: "))
@@ -201,7 +211,7 @@ func (h httpStore) receiveServerSentEvents(ctx context.Context, request api.Read
 			return api.Errorf(api.CodeInternal, "line %.200q of a subscription is not JSON", line)
 		} else if message.Error != nil {
 			return message.Error
-		} else if !yield(decodeEvents(message.httpEvent)[0], nil) {
+		} else if !receive(lastEventID, decodeEvents(message.httpEvent)[0]) {
 			return nil
 		}
 	}

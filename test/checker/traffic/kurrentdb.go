@@ -152,24 +152,29 @@ func (k kurrentStore) ReadEvents(ctx context.Context, request api.ReadEventsRequ
 // SubscribeEvents always follows the merged order without a filter.
 func (k kurrentStore) SubscribeEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		err := k.withClient(api.CodeUnavailable, func(client *kurrentdb.Client) error {
-			subscription, err := client.SubscribeToAll(ctx, kurrentdb.SubscribeToAllOptions{From: convertCursor(request.After)})
-			if err != nil {
-				return err
-			}
-			defer subscription.Close()
-			for {
-				if message := subscription.Recv(); message.SubscriptionDropped != nil {
-					return message.SubscriptionDropped.Error
-				} else if message.EventAppeared != nil && !yield(k.convertEvent(message.EventAppeared.Event), nil) {
-					return nil
-				}
-			}
-		})
+		err := k.subscribeToAll(ctx, request.After, func(record *kurrentdb.RecordedEvent) bool { return yield(k.convertEvent(record), nil) })
 		if err != nil {
 			yield(api.Event{}, err)
 		}
 	}
+}
+
+// subscribeToAll returns nil only if receive returned false.
+func (k kurrentStore) subscribeToAll(ctx context.Context, after api.Cursor, receive func(*kurrentdb.RecordedEvent) bool) error {
+	return k.withClient(api.CodeUnavailable, func(client *kurrentdb.Client) error {
+		subscription, err := client.SubscribeToAll(ctx, kurrentdb.SubscribeToAllOptions{From: convertCursor(after)})
+		if err != nil {
+			return err
+		}
+		defer subscription.Close()
+		for {
+			if message := subscription.Recv(); message.SubscriptionDropped != nil {
+				return message.SubscriptionDropped.Error
+			} else if message.EventAppeared != nil && !receive(message.EventAppeared.Event) {
+				return nil
+			}
+		}
+	})
 }
 
 func (kurrentStore) ListStreams(context.Context, api.ListStreamsRequest) (api.StreamList, error) {

@@ -59,12 +59,17 @@ type realm struct {
 	// client discovers nodes and retries. nodeClients, parallel to Nodes, retry on one node.
 	client      *client.Client
 	nodeClients []*client.Client
-	// nodeHTTPAPIs is parallel to Nodes.
-	nodeHTTPAPIs []httpStore
+	// separateClients are those of Workload.SeparateClients.
+	separateClients []*client.Client
+	// nodeHTTPAPIs and grpcAddresses are parallel to Nodes.
+	grpcAddresses []string
+	nodeHTTPAPIs  []httpStore
 	// singleAttemptEndpoints has the gRPC and HTTP API of each node.
 	singleAttemptEndpoints []endpoint
 	// extendedEndpoints has each interface of each node for each user.
 	extendedEndpoints []endpoint
+	// arrowEndpoints has each content encoding of each node for each user.
+	arrowEndpoints []endpoint
 	// origins are those of Mirrors that are part of the run.
 	origins []*realm
 
@@ -128,6 +133,11 @@ func (s *Session) connectNode(ctx context.Context, httpAddress string) error {
 		return err
 	}
 	local.Nodes, local.nodeHTTPAPIs = append(local.Nodes, status.Node), append(local.nodeHTTPAPIs, httpAPI)
+	for _, member := range status.Members {
+		if member.Name == status.Node {
+			local.grpcAddresses = append(local.grpcAddresses, member.GRPCAddress)
+		}
+	}
 	for _, mirror := range status.Mirrors {
 		if !slices.Contains(local.Mirrors, mirror.Realm) {
 			local.Mirrors = append(local.Mirrors, mirror.Realm)
@@ -166,15 +176,15 @@ func (s *Session) findOrAddRealm(status api.Status) (local *realm, err error) {
 		return nil, err
 	}
 	s.realms, s.realmsByName[local.Name] = append(s.realms, local), local
-	return local, nil
+	return local, s.connectSeparateClients(local, config)
 }
 
 func (s *Session) closeClients() {
 	for _, local := range s.realms {
-		for _, opened := range append(local.nodeClients, local.client) {
+		for _, opened := range append(slices.Concat(local.nodeClients, local.separateClients), local.client) {
 			_ = opened.Close()
 		}
-		for _, opened := range slices.Concat(local.singleAttemptEndpoints, local.extendedEndpoints) {
+		for _, opened := range slices.Concat(local.singleAttemptEndpoints, local.extendedEndpoints, local.arrowEndpoints) {
 			_ = opened.Close()
 		}
 	}

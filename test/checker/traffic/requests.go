@@ -15,6 +15,10 @@ import (
 const maxStreamPageEvents = 20
 
 func (s *Session) sendStoreRequest(ctx context.Context, random *rand.Rand, local *realm) {
+	if len(local.separateClients) > 0 && random.IntN(2) == 0 {
+		s.sendWithShortTimeouts(ctx, random, local)
+		return
+	}
 	ctx, cancel := withRandomTimeout(ctx, random)
 	defer cancel()
 	switch choice := random.IntN(100); {
@@ -42,7 +46,8 @@ func (s *Session) chooseForwardingTarget(random *rand.Rand, local *realm) *realm
 	return local
 }
 
-func (s *Session) sendAppend(ctx context.Context, random *rand.Rand, local, owner *realm, target endpoint) {
+// sendAppend reports whether a fault has left the append to be retried.
+func (s *Session) sendAppend(ctx context.Context, random *rand.Rand, local, owner *realm, target endpoint) (needsRetry bool) {
 	group := owner.groups.reserveOperation(random)
 	appends := group.generateAppend(random, owner.workload)
 	if target.limitAppend != nil {
@@ -59,9 +64,12 @@ func (s *Session) sendAppend(ctx context.Context, random *rand.Rand, local, owne
 	}
 	if api.IsTransient(err) || api.CodeOf(err) == api.CodeOutcomeUnknown {
 		group.scheduleRetry(appends)
-	} else if len(results) > 0 && !results[0].Duplicate {
+		return true
+	}
+	if len(results) > 0 && !results[0].Duplicate {
 		owner.acknowledgedCallTime.Store(int64(operation.Call))
 	}
+	return false
 }
 
 func (s *Session) readStream(ctx context.Context, random *rand.Rand, local *realm, target endpoint) {

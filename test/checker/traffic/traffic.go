@@ -35,6 +35,9 @@ type Config struct {
 	HTTPAddresses []string
 	// Links is the topology, if the caller records link faults.
 	Links []checker.Link
+	// Exports and HasRetention are as in checker.Manifest.
+	Exports      map[string][]string
+	HasRetention bool
 	// Directory receives the history.
 	Directory string
 	// Scope is the path element after the realm in all names. Empty selects a new one.
@@ -43,6 +46,8 @@ type Config struct {
 	Admin login.Settings
 	// Extended is a second load, if its rate is positive.
 	Extended ExtendedWorkload
+	// Chains, if its Executable is set, replaces the groups and subscribers with a load that continues across restores.
+	Chains ChainWorkload
 	// ReportProgress, unless nil, is called after each step that follows the load.
 	ReportProgress func(step string)
 }
@@ -51,6 +56,7 @@ type Config struct {
 type Session struct {
 	workload        Workload
 	extended        ExtendedWorkload
+	chains          chainLoad
 	admin           login.Settings
 	credentials     login.Credentials
 	history         *checker.Writer
@@ -65,6 +71,8 @@ type Session struct {
 	// manifestMutex guards manifest.Faults.
 	manifestMutex sync.Mutex
 	manifest      checker.Manifest
+
+	groupCoverage groupCoverage
 }
 
 func newSession(config Config) (s *Session, err error) {
@@ -72,6 +80,7 @@ func newSession(config Config) (s *Session, err error) {
 		workload: config.Workload, extended: config.Extended, admin: config.Admin, realmsByName: map[string]*realm{},
 		hqForwards: rate.NewLimiter(cmp.Or(rate.Limit(config.HQForwardsPerSecond), rate.Inf), 1), reportProgress: config.ReportProgress,
 	}
+	s.chains.ChainWorkload = config.Chains
 	if s.reportProgress == nil {
 		s.reportProgress = func(string) {}
 	}
@@ -89,7 +98,7 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 		return nil, err
 	}
 	s.manifest = checker.Manifest{
-		Scope: cmp.Or(config.Scope, "check-"+strconv.FormatInt(time.Now().UnixMicro(), 36)), Links: config.Links,
+		Scope: cmp.Or(config.Scope, "check-"+strconv.FormatInt(time.Now().UnixMicro(), 36)), Links: config.Links, Exports: config.Exports, HasRetention: config.HasRetention,
 		HTTPAddresses: config.HTTPAddresses, GrantedPrefixes: config.Extended.GrantedPrefixes,
 	}
 	if s.history, err = checker.NewWriter(config.Directory); err != nil {
@@ -109,6 +118,10 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 	ctx, s.cancelLoops = context.WithCancel(context.WithoutCancel(ctx))
 	s.manifest.Start = time.Now()
 	seeds := rand.New(rand.NewPCG(config.Seed, 0))
+	if s.hasChains() {
+		s.startChainLoad(ctx, seeds)
+		return s, nil
+	}
 	for _, local := range s.realms {
 		s.startOpenLoop(ctx, DeriveRandom(seeds), local, local.workload.OperationsPerSecond, s.sendStoreRequest)
 		s.startOpenLoop(ctx, DeriveRandom(seeds), local, local.workload.OperationsPerSecond/20, s.readStatus)
@@ -118,6 +131,8 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 		s.startSubscribers(ctx, seeds, local)
 	}
 	s.startExtendedLoad(ctx, seeds)
+	s.startConsumerGroups(ctx, seeds)
+	s.startLongReplays(ctx, seeds)
 	return s, nil
 }
 

@@ -14,7 +14,7 @@ import (
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/auth/login"
-	"github.com/kolvana/realmlog/internal/wire"
+	"github.com/kolvana/realmlog/internal/protoconv"
 )
 
 // unaryStore calls one node without retries. It appends with the generated unary stub, which the Go client does not use.
@@ -41,17 +41,17 @@ func (u unaryStore) Close() error { return errors.Join(u.Client.Close(), u.conne
 
 func (u unaryStore) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
 	var batch pb.AppendBatch
-	encoded, err := wire.EncodeAppend(nil, appends)
+	encoded, err := protoconv.EncodeAppend(nil, appends)
 	if err := errors.Join(err, proto.Unmarshal(encoded, &batch)); err != nil {
 		return nil, err
 	}
 	answer, err := pb.NewStoreClient(u.connection).Append(metadata.AppendToOutgoingContext(ctx, "authorization", u.authorization), batch.Requests[0])
-	if refusal := wire.FromStatusError(err); refusal != nil {
+	if refusal := protoconv.FromStatusError(err); refusal != nil {
 		return nil, refusal
 	} else if err != nil {
 		return nil, api.AsError(err, api.CodeOutcomeUnknown)
 	}
-	results, err := wire.FromOutcome(&pb.AppendOutcome{Results: answer.Results})
+	results, err := protoconv.FromOutcome(&pb.AppendOutcome{Results: answer.Results})
 	for index := range min(len(results), len(appends)) {
 		results[index].Stream = appends[index].Stream
 	}

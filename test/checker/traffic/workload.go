@@ -30,6 +30,12 @@ type Workload struct {
 	// HQForwardsPerSecond, unless 0, bounds the appends that all sites together forward to headquarters; the
 	// excess is appended locally. Every site mirrors them, so their cost otherwise grows with the square of the fleet.
 	HQForwardsPerSecond float64
+	// SeparateClients is the count of further Go clients per realm. They send half of the requests, with short timeouts and retries.
+	SeparateClients int
+	// GroupMembers is the count of members in each of two consumer groups at headquarters.
+	GroupMembers int
+	// LongReplayers is the count of Go clients per realm that replay from the start, again and again.
+	LongReplayers int
 }
 
 // DefaultWorkload is a moderate load without builds.
@@ -42,6 +48,9 @@ func (w *Workload) RegisterFlags(flags *flag.FlagSet) {
 	flags.IntVar(&w.BatchEvents, "batch-events", w.BatchEvents, "most events per stream in one append")
 	flags.Float64Var(&w.LargeEventShare, "large-event-share", w.LargeEventShare, "share of appends with an event of up to 300 KiB")
 	flags.Float64Var(&w.BuildRequestsPerSecond, "build-rate", w.BuildRequestsPerSecond, "wants, cancels and taints per second and realm; needs workers")
+	flags.IntVar(&w.SeparateClients, "separate-clients", w.SeparateClients, "further Go clients per realm, with short timeouts and retries")
+	flags.IntVar(&w.LongReplayers, "long-replayers", w.LongReplayers, "Go clients per realm that replay from the start repeatedly")
+	flags.IntVar(&w.GroupMembers, "group-members", w.GroupMembers, "members in each of two consumer groups at headquarters, which are replaced at random")
 	flags.Float64Var(&w.SiteSkew, "site-skew", w.SiteSkew, "share by which the busiest site is above -rate, and the quietest below")
 	flags.IntVar(&w.HQBatchEvents, "hq-batch-events", w.HQBatchEvents, "-batch-events for the streams of headquarters; 0 selects the same")
 	flags.Float64Var(&w.HQForwardsPerSecond, "hq-forward-rate", w.HQForwardsPerSecond, "most appends per second that all sites together forward to headquarters; 0 is unlimited")

@@ -25,31 +25,47 @@ type builds struct {
 	checker *runhistory.Checker
 	// state is the fold of the committed events.
 	state *model.State
-	// executions has the live runs by ID.
-	executions map[string]*execution
+	// lastLaunches has, by partition, the execution that last launched a job.
+	lastLaunches map[string]*execution
+	// breakdownEnds has, by worker, the time until which every job fails on it at once.
+	breakdownEnds map[string]time.Duration
 	// isolationEnds has, by worker, the time until which it cannot reach the store.
 	isolationEnds map[string]time.Duration
+	lineage       lineage
 }
 
 func newBuilds(r *realm) *builds {
 	return &builds{
 		fleet: r.fleet, realm: r, checker: runhistory.NewChecker(r.name), state: model.NewState(r.name),
-		executions: map[string]*execution{}, isolationEnds: map[string]time.Duration{},
+		lastLaunches: map[string]*execution{}, breakdownEnds: map[string]time.Duration{}, isolationEnds: map[string]time.Duration{}, lineage: newLineage(),
 	}
 }
 
 func (b *builds) newBatch() *model.Batch { return model.NewBatch(b.realm.name, b.generateID()) }
 
 // defineJobs also registers the workers. At a site, a forecast needs a partition of headquarters.
+// A report needs the forecast of a linked realm, so its lineage leaves headquarters and returns there.
 func (b *builds) defineJobs() {
 	batch := b.newBatch()
+	reported := b.realms[0]
+	if b.realm == reported && b.realm.isLinkedTo(b.realms[len(b.realms)-1]) {
+		reported = b.realms[len(b.realms)-1]
+	}
 	for _, job := range []api.Job{
 		{Name: "rollup", Partition: "rollup/{n}"},
 		{Name: "summary", Partition: "summary/{n}", Inputs: []string{"rollup/{n}", "rollup/0"}},
 		{Name: "forecast", Partition: "forecast/{n}", Inputs: []string{"summary/{n}", "@" + b.realms[0].name + "/rollup/{n}"}},
+		{Name: "report", Partition: "report/{n}", Inputs: []string{"@" + reported.name + "/forecast/{n}"}},
 	} {
 		job.Command = []string{"true"}
 		batch.Add(model.KindJob.Stream(b.realm.name, job.Name), api.NoStream, model.TypeJobDefined, job)
+	}
+	if len(b.realm.filteredRealms) > 0 {
+		// The sites do not import this job. It permits their requests for its inputs.
+		batch.Add(model.KindJob.Stream(b.realm.name, "published"), api.NoStream, model.TypeJobDefined, api.Job{
+			Name: "published", Partition: "published/{n}", Command: []string{"true"}, Realms: []string{"east", "west"}, Inputs: []string{"@hq/{rollup,forecast}/{n}"},
+		})
+		batch.Add(model.CatalogStream(b.realm.name), api.NoStream, model.TypeCatalogPublished, model.CatalogPublished{Jobs: map[string]api.Version{"published": 0}})
 	}
 	b.realm.retryAppend(batch.Appends(), func(error) {})
 	for index := range workerCount {
@@ -59,22 +75,23 @@ func (b *builds) defineJobs() {
 
 func formatWorkerName(index int) string { return fmt.Sprint("worker-", index) }
 
+// registerWorker registers a new process. The jobs of an earlier one with that name continue.
 func (b *builds) registerWorker(name string) {
 	batch := b.newBatch()
-	batch.AddWorkerEvent(name, model.TypeWorkerRegistered, model.WorkerRegistered{WorkerProcess: model.WorkerProcess{Nonce: name}, Slots: 2})
+	batch.AddWorkerEvent(name, model.TypeWorkerRegistered, model.WorkerRegistered{WorkerProcess: model.WorkerProcess{Nonce: b.generateID()}, Slots: 2})
 	b.realm.retryAppend(batch.Appends(), func(error) {})
 }
 
-// sendRequest wants, taints or cancels something in this realm or a linked one, or isolates a worker.
+// sendRequest wants, taints or cancels something in this realm or a linked one, or injects a fault into a worker.
 func (b *builds) sendRequest() {
 	owner, batch := simulation.DrawItem(b.Scheduler, b.realms...), b.newBatch()
 	if !b.realm.isLinkedTo(owner) || b.DrawBool(0.5) {
 		owner = b.realm
 	}
-	name := fmt.Sprintf("%s/%s/%d", owner.name, simulation.DrawItem(b.Scheduler, "rollup", "summary", "forecast"), b.Random.IntN(partitionCount))
+	name := fmt.Sprintf("%s/%s/%d", owner.name, simulation.DrawItem(b.Scheduler, "rollup", "summary", "forecast", "report"), b.Random.IntN(partitionCount))
 	switch {
-	case b.DrawBool(0.1):
-		b.isolationEnds[formatWorkerName(b.Random.IntN(workerCount))] = b.Now() + b.DrawDuration(2*leaseTimeout)
+	case b.DrawBool(0.15):
+		b.injectWorkerFault(formatWorkerName(b.Random.IntN(workerCount)))
 		return
 	case b.DrawBool(0.2):
 		batch.CreateTaint(b.generateID(), model.TaintCreated{Partition: name, NoRebuild: b.DrawBool(0.3)})
@@ -90,7 +107,20 @@ func (b *builds) sendRequest() {
 	b.realm.sendAppend(batch.Appends(), clientTimeout, ignoreAnswer)
 }
 
-func (b *builds) isIdle() bool { return len(b.state.Wants)+len(b.state.Runs)+len(b.state.Taints) == 0 }
+func (b *builds) injectWorkerFault(name string) {
+	switch end := b.Now() + b.DrawDuration(2*leaseTimeout); {
+	case b.DrawBool(0.7):
+		b.isolationEnds[name] = end
+	case b.DrawBool(0.7):
+		b.breakdownEnds[name] = end
+	default:
+		b.registerWorker(name)
+	}
+}
+
+func (b *builds) isIdle() bool {
+	return len(b.state.Wants)+len(b.state.Runs)+len(b.state.RevokedRuns)+len(b.state.Taints)+len(b.state.OutgoingTaints) == 0 && b.hasCurrentLineage()
+}
 
 func (b *builds) observeAppend(events []api.Event) {
 	for _, committed := range events {
@@ -99,7 +129,9 @@ func (b *builds) observeAppend(events []api.Event) {
 		}
 		b.logger.Info(committed.Type, "stream", committed.Stream, "data", committed.Data)
 		run, err := b.checker.CheckEvent(committed)
-		switch err = errors.Join(err, b.state.Apply(committed)); {
+		b.checkLineage(committed, run)
+		err = errors.Join(err, b.state.Apply(committed))
+		switch {
 		case err != nil:
 			b.Failf("run history: %s: %w", formatEvent(committed), err)
 		case committed.Type == model.TypeWorkerLost:
@@ -116,9 +148,16 @@ func (b *builds) observeAppend(events []api.Event) {
 // observeRunEnd verifies that a run expires only after its worker has killed the job.
 func (b *builds) observeRunEnd(run *runhistory.Run) {
 	b.counts["run/"+cmp.Or(run.Reason, "succeeded")]++
-	ended := b.executions[run.ID]
-	if isExpiry := run.Reason == model.ReasonLeaseExpired || run.Reason == model.ReasonNotStarted; isExpiry && ended.hasProcess() {
-		b.Failf("one live run: run %s expired while its job may run until %v", run.ID, ended.lease.Deadline())
+	if b.state.Workers[run.Worker].IsQuarantined() {
+		b.counts["run/on_quarantined_worker"]++
 	}
-	delete(b.executions, run.ID)
+	if run.Reason == model.ReasonLeaseExpired || run.Reason == model.ReasonNotStarted {
+		b.requireNoProcess(run.Partition, "run "+run.ID+" expired")
+	}
+}
+
+func (b *builds) requireNoProcess(partition, occurrence string) {
+	if last := b.lastLaunches[partition]; last != nil && last.hasProcess() {
+		b.Failf("one job process: %s while the job of run %s may run until %v", occurrence, last.run.ID, last.lease.Deadline())
+	}
 }

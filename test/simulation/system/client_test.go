@@ -91,7 +91,16 @@ func (r *realm) retryAppend(appends []api.StreamAppend, done func(error)) {
 // requireAppend runs until a new event of dataBytes is acknowledged.
 func (r *realm) requireAppend(dataBytes int) {
 	isAcknowledged := false
-	r.retryAppend(r.newAppend(dataBytes), func(err error) { isAcknowledged = err == nil })
+	var sendNewAppend func()
+	sendNewAppend = func() {
+		r.retryAppend(r.newAppend(dataBytes), func(err error) {
+			isAcknowledged = err == nil
+			if api.CodeOf(err) == api.CodeEventIDExpired {
+				sendNewAppend()
+			}
+		})
+	}
+	sendNewAppend()
 	r.waitUntil("availability: an append is acknowledged", func() bool { return isAcknowledged })
 }
 

@@ -84,7 +84,8 @@ func (e *endpoint) deliverPacket() {
 	case e.remote.isClosed || !receiver.isRunning():
 		e.queue = nil
 	case e.owner.canReach(receiver) && e.network.CanDeliver(e.owner.node.Name, receiver.node.Name, next.byteCount):
-		if e.queue = e.queue[1:]; len(e.queue) > 0 {
+		e.queue = e.queue[1:]
+		if len(e.queue) > 0 {
 			e.scheduleDelivery()
 		}
 		e.remote.traffic.Received += uint64(next.byteCount)

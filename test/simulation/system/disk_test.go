@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kolvana/realmlog/internal/vfs"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
-// foundSite returns a site of nodeCount nodes with frequent checkpoints. It mirrors a headquarters of one node.
-func foundSite(t *testing.T, seed uint64, nodeCount int) (*fleet, *realm) {
+// bootstrapSite returns a site of nodeCount nodes with frequent checkpoints. It mirrors a headquarters of one node.
+func bootstrapSite(t *testing.T, seed uint64, nodeCount int) (*fleet, *realm) {
 	f := newFleet(t, seed)
 	headquarters, site := f.addRealm("hq", 1), f.addRealm("site", nodeCount)
 	site.Config.CheckpointEntries, site.minFreeBytes = 8, reserveBytes
@@ -25,7 +25,7 @@ func foundSite(t *testing.T, seed uint64, nodeCount int) (*fleet, *realm) {
 	}
 	f.uplinkNetwork.Latency = time.Millisecond
 	f.addUplink(site, headquarters)
-	f.foundRealms()
+	f.bootstrapRealms()
 	return f, site
 }
 
@@ -56,7 +56,7 @@ func (r *realm) requireRecovery(survivors ...*simulation.Node) {
 
 func TestThreeNodesKeepEverythingAfterPowerLossOnAllFive(t *testing.T) {
 	simulation.RunSeeds(t, 30, func(t *testing.T, seed uint64) {
-		f, site := foundSite(t, seed, 5)
+		f, site := bootstrapSite(t, seed, 5)
 		f.startInEachRealm(func(r *realm) func() { return f.Repeat(10*time.Millisecond, r.sendRequest) })
 		f.RunFor(time.Second + f.DrawDuration(time.Second))
 		isAcknowledged := false
@@ -73,13 +73,14 @@ func failEachChange(t *testing.T, nodeCount int, failure error, run func(site *r
 	t.Parallel()
 	failedChanges := map[string]int{}
 	for skipCount, hasFailed := 0, true; hasFailed; skipCount++ {
-		f, site := foundSite(t, *simulation.FirstSeed, nodeCount)
+		f, site := bootstrapSite(t, *simulation.FirstSeed, nodeCount)
 		victim, changeCount := site.Nodes[nodeCount-1], 0
 		hook := func(operation vfs.Operation, path string) error {
 			if operation == vfs.OperationRead {
 				return nil
 			}
-			if changeCount++; changeCount == skipCount+1 {
+			changeCount++
+			if changeCount == skipCount+1 {
 				failedChanges[string(operation)+filepath.Ext(path)]++
 			}
 			switch {
@@ -136,7 +137,7 @@ func TestSnapshotInstallSurvivesAFailureOfEachDiskOperation(t *testing.T) {
 
 func TestFullDisksRefuseAppendsServeReadsAndNeedOnlyFreeSpace(t *testing.T) {
 	simulation.RunSeeds(t, 4, func(t *testing.T, seed uint64) {
-		f, site := foundSite(t, seed, 5)
+		f, site := bootstrapSite(t, seed, 5)
 		site.appendBlocks(1)
 		for _, node := range simulation.DrawItems(f.Scheduler, 3+f.Random.IntN(3), site.Nodes) {
 			node.FS.SetCapacity(node.FS.UsedBytes() + reserveBytes + 20<<10)
@@ -169,7 +170,7 @@ func TestFullDisksRefuseAppendsServeReadsAndNeedOnlyFreeSpace(t *testing.T) {
 }
 
 func TestLoneSurvivorOfAnIdleRealmShowsEveryAcknowledgedEvent(t *testing.T) {
-	f, site := foundSite(t, *simulation.FirstSeed, 3)
+	f, site := bootstrapSite(t, *simulation.FirstSeed, 3)
 	f.uplinks[0].cut()
 	site.requireAppend(0)
 	f.RunFor(4 * time.Second)
@@ -182,7 +183,7 @@ func TestLoneSurvivorOfAnIdleRealmShowsEveryAcknowledgedEvent(t *testing.T) {
 
 func TestNodeBootsAndCatchesUpWithAnUnreadableSectorInAnyFile(t *testing.T) {
 	stopVictim := func(t *testing.T) (*realm, *simulation.Node) {
-		_, site := foundSite(t, *simulation.FirstSeed, 3)
+		_, site := bootstrapSite(t, *simulation.FirstSeed, 3)
 		site.appendBlocks(2)
 		site.Nodes[2].CutPower()
 		return site, site.Nodes[2]

@@ -25,8 +25,7 @@ type execution struct {
 }
 
 func (b *builds) startExecution(run *model.Run) {
-	started := &execution{builds: b, run: run, lease: worker.NewLease(run.ID, &run.RunScheduled, run.Worker)}
-	b.executions[run.ID] = started
+	started := &execution{builds: b, run: run, lease: worker.NewLease(run.ID, &run.RunScheduled, run.WorkerNonce)}
 	b.After(b.DrawDuration(executionInterval), started.step)
 }
 
@@ -36,10 +35,15 @@ func (e *execution) hasProcess() bool {
 
 func (e *execution) step() {
 	if e.lease.IsLost() {
+		// A confirmation that is lost leaves the partition to the lease clock.
+		if e.state.RevokedRuns[e.run.ID] != nil {
+			e.sendAppend(model.NewExitConfirmation(e.run.ID, e.run.WorkerNonce).Appends(), func(error) {})
+		}
 		return
 	}
 	e.After(executionInterval, e.step)
-	switch e.stepProcess(); {
+	e.stepProcess()
+	switch {
 	case e.isSending || e.Now() < e.isolationEnds[e.run.Worker]:
 	case e.Now() >= e.lease.NextSendTime():
 		e.sendAppend(e.lease.Send(e.Now()), func(err error) {
@@ -66,11 +70,13 @@ func (e *execution) sendAppend(appends []api.StreamAppend, done func(error)) {
 func (e *execution) stepProcess() {
 	switch {
 	case e.exitTime == 0 && e.lease.MayLaunch(e.Now()):
+		e.requireNoProcess(e.run.Partition, "run "+e.run.ID+" launched its job")
+		e.lastLaunches[e.run.Partition] = e
 		e.exitTime = e.Now() + e.DrawDuration(simulation.DrawItem(e.Scheduler, time.Second, time.Second, 2*leaseTimeout))
 	case e.exitTime == 0 || e.report != nil:
 	case !e.hasProcess():
 		e.finishJob(model.NewRunFailure(model.ReasonLeaseExpired, "the job was killed"))
-	case e.Now() >= e.exitTime && e.DrawBool(0.15):
+	case e.Now() < e.breakdownEnds[e.run.Worker] || e.Now() >= e.exitTime && e.DrawBool(0.15):
 		e.finishJob(model.NewRunFailure(model.ReasonExitStatus, "exit status 1"))
 	case e.Now() >= e.exitTime:
 		e.finishJob(model.RunOutcome{State: api.RunSucceeded})

@@ -5,12 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
-	"github.com/kolvana/realmlog/internal/vfs"
 	"github.com/kolvana/realmlog/test/simulation"
 )
-
-const year = 365 * 24 * time.Hour
 
 // setPaths passes traffic between the nodes of the uplink's realms for which isOpen holds, and blocks the rest.
 func (u uplink) setPaths(isOpen func(from, to *simulation.Node) bool) {
@@ -18,7 +16,8 @@ func (u uplink) setPaths(isOpen func(from, to *simulation.Node) bool) {
 	for index, source := range u {
 		for _, from := range source.Nodes {
 			for _, to := range u[1-index].Nodes {
-				if network.Block(from.Name, to.Name); isOpen(from, to) {
+				network.Block(from.Name, to.Name)
+				if isOpen(from, to) && u[0] != u[0].fleet.absentSite {
 					network.Unblock(from.Name, to.Name)
 				}
 			}
@@ -68,10 +67,11 @@ func (r *realm) disturbNodes() (stop func()) {
 		victims := simulation.DrawItems(f.Scheduler, r.faults.MaxLossCount, r.Nodes)
 		inject, r.hasRollbacks = func() { r.faults.InjectRollback(victims) }, true
 	}
-	wrongClock := simulation.DrawItem(f.Scheduler, r.Nodes...)
+	clocks := simulation.NewClockFaults(f.Scheduler, r.Nodes)
 	return f.Repeat(simulation.DrawItem(f.Scheduler, 200*time.Millisecond, time.Second, 3*time.Second), func() {
-		if inject(); len(r.Nodes) >= 3 && f.DrawBool(0.2) {
-			wrongClock.ClockOffset = simulation.DrawItem(f.Scheduler, -year, 0, year)
+		inject()
+		if len(r.Nodes) >= 3 && f.DrawBool(0.2) {
+			clocks.Step()
 		}
 	})
 }

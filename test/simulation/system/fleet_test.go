@@ -14,10 +14,12 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/consensus/core"
+	"github.com/kolvana/realmlog/internal/log/index"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/wal"
+	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/index"
-	"github.com/kolvana/realmlog/internal/storage/wal"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
@@ -44,6 +46,8 @@ type fleet struct {
 	realms        []*realm
 	uplinks       []uplink
 	uplinkNetwork *simulation.Network
+	// absentSite, unless nil, has yet to be connected for the first time.
+	absentSite *realm
 	// answerLossProbability is the share of answers that do not reach their client.
 	answerLossProbability float64
 
@@ -63,9 +67,17 @@ type realm struct {
 	fleet          *fleet
 	name           string
 	policy         plan.Policy
-	resources      storage.ResourceOptions
+	resources      indexedlog.ResourceOptions
 	maxWindowBytes int
 	minFreeBytes   uint64
+	// objects is nil without an archive.
+	objects *objectstoretest.Memory
+	placementState
+	retention
+
+	// filteredRealms get only a part of the log. Once exportsAllOptional is set, nodes boot with equal exports.
+	filteredRealms     []*realm
+	exportsAllOptional bool
 
 	faults *simulation.Faults
 	// hasRollbacks is true if a disk may have gone back without a trace.
@@ -77,6 +89,9 @@ type realm struct {
 	// damagedNodes may have a damaged file in their store.
 	damagedNodes map[*simulation.Node]bool
 
+	// replacedLogs has the events of each history that a restore has ended.
+	replacedLogs []machinetest.Branch
+
 	history     *history
 	builds      *builds
 	sentAppends [][]api.StreamAppend
@@ -86,10 +101,16 @@ type realm struct {
 }
 
 func newFleet(t *testing.T, seed uint64) *fleet {
+	f := newUncheckedFleet(t, seed)
+	simulation.ReportViolation(t, f.Scheduler, seed)
+	return f
+}
+
+// newUncheckedFleet returns a fleet whose violations do not fail t by themselves.
+func newUncheckedFleet(t *testing.T, seed uint64) *fleet {
 	f := &fleet{Scheduler: simulation.NewScheduler(seed), t: t, counts: map[string]int{}, trace: fnv.New64a()}
 	f.logger, f.uplinkNetwork = simulation.NewLogger(t, f.Scheduler), simulation.NewNetwork(f.Scheduler)
 	f.uplinkNetwork.Latency = simulation.DrawItem(f.Scheduler, 25*time.Millisecond, 300*time.Millisecond)
-	simulation.ReportViolation(t, f.Scheduler, seed)
 	return f
 }
 
@@ -99,28 +120,34 @@ func (f *fleet) addRealm(name string, nodeCount int) *realm {
 	r := &realm{
 		fleet: f, name: name, policy: plan.Policy{Realm: name, Relays: []plan.Relay{{Realms: everyRealm, Read: everyRealm, Append: everyRealm}}},
 		maxWindowBytes: simulation.DrawItem(f.Scheduler, 16<<10, 1<<20), minFreeBytes: simulation.DrawItem[uint64](f.Scheduler, 0, reserveBytes),
-		resources: storage.ResourceOptions{
+		resources: indexedlog.ResourceOptions{
 			ReadConcurrency: 1, BlockCacheBytes: simulation.DrawItem[int64](f.Scheduler, 1<<20, 0, 0), SegmentBytes: simulation.DrawItem[int64](f.Scheduler, 1, 40<<10),
 			Index: index.ResourceOptions{MemtableEvents: simulation.DrawItem(f.Scheduler, 16, 200), HeadCacheBytes: 64 << 10, PageCacheBytes: 64 << 10, MaxOpenFiles: 4},
 		},
-		servers: map[*simulation.Node]*server{}, rebuildingNodes: map[*simulation.Node]bool{}, damagedNodes: map[*simulation.Node]bool{},
-		watermarks: map[string]api.Position{}, mergedOrder: map[api.Cursor]mergedEvent{},
+		servers: map[*simulation.Node]*server{},
 	}
 	r.Realm = &simulation.Realm{Scheduler: f.Scheduler, Network: simulation.NewNetwork(f.Scheduler), NewMachine: r.bootServer, Config: consensus.Config{
 		Realm: name, Logger: f.logger, CheckpointEntries: simulation.DrawItem(f.Scheduler, 8, 40, 1000), WAL: wal.Options{MinFileBytes: 4 << 10, MaxFileBytes: 32 << 10},
 	}}
-	r.faults = &simulation.Faults{Realm: r.Realm, MaxLossCount: (nodeCount - 1) / 2, IsRebuilding: func(node *simulation.Node) bool { return r.rebuildingNodes[node] }}
-	r.builds = newBuilds(r)
-	r.history = &history{
-		fleet: f, realm: name, onAppend: r.builds.observeAppend, streams: map[string][]api.Position{},
-		positionsByID: map[[2]string]api.Position{}, attempts: map[string]*attempt{}, entryHashes: map[consensus.RaftIndex]uint32{},
-	}
 	r.AddNodes(nodeCount)
+	r.resetModel()
 	f.realms = append(f.realms, r)
 	return r
 }
 
-// addUplink must precede foundRealms.
+// resetModel prepares the checks of r for empty disks.
+func (r *realm) resetModel() {
+	r.faults = &simulation.Faults{Realm: r.Realm, MaxLossCount: (len(r.Nodes) - 1) / 2, IsRebuilding: func(node *simulation.Node) bool { return r.rebuildingNodes[node] }}
+	r.builds = newBuilds(r)
+	r.history = &history{
+		fleet: r.fleet, realm: r.name, onAppend: r.builds.observeAppend, streams: map[string][]api.Position{},
+		positionsByID: map[[2]string]api.Position{}, attempts: map[string]*attempt{}, entryHashes: map[consensus.RaftIndex]uint32{},
+	}
+	r.rebuildingNodes, r.damagedNodes = map[*simulation.Node]bool{}, map[*simulation.Node]bool{}
+	r.watermarks, r.mergedOrder = map[string]api.Position{}, map[api.Cursor]mergedEvent{}
+}
+
+// addUplink must precede bootstrapRealms.
 func (f *fleet) addUplink(dialer, acceptor *realm, mirrors ...string) {
 	added := plan.Uplink{Realm: acceptor.name, Mirrors: mirrors}
 	for _, node := range acceptor.Nodes {
@@ -130,12 +157,12 @@ func (f *fleet) addUplink(dialer, acceptor *realm, mirrors ...string) {
 	f.uplinks = append(f.uplinks, uplink{dialer, acceptor})
 }
 
-func (f *fleet) foundRealms() {
+func (f *fleet) bootstrapRealms() {
 	for _, r := range f.realms {
 		r.faults.RepairAll()
 		r.waitUntil("the realm is founded", func() bool {
-			r.Nodes[0].Step(func(c *core.Core) { c.Found(nil) })
-			return r.Nodes[0].Status().Founded
+			r.Nodes[0].Step(func(c *core.Core) { c.Bootstrap(nil) })
+			return r.Nodes[0].Status().Bootstrapped
 		})
 	}
 	for _, r := range f.realms {

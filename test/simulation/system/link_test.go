@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store/machine"
-	"github.com/kolvana/realmlog/internal/transfer"
 )
 
 const (
@@ -53,10 +53,11 @@ func (s *shipper) finishDial(uplink *plan.Uplink, address string) {
 		return
 	}
 	serial := s.view.NextSerial(uplink.Realm, s.readRealmClock())
-	dialed := &link{owner: s, Link: replica.Link{LinkID: plan.LinkID{Realm: uplink.Realm, Dialed: true, Serial: serial}, RemoteNode: address}}
+	version := min(s.View().FormatVersion(), acceptor.View().FormatVersion())
+	dialed := &link{owner: s, Link: replica.Link{LinkID: plan.LinkID{Realm: uplink.Realm, Dialed: true, Serial: serial}, Format: version, RemoteNode: address}}
 	dialed.remote = &link{
 		owner: acceptor.shipper, remote: dialed,
-		Link: replica.Link{LinkID: plan.LinkID{Realm: s.realm.name, Serial: serial}, RemoteNode: s.node.Name, Mirrors: uplink.Mirrors},
+		Link: replica.Link{LinkID: plan.LinkID{Realm: s.realm.name, Serial: serial}, Format: version, RemoteNode: s.node.Name, Mirrors: uplink.Mirrors},
 	}
 	for index := range dialed.connections {
 		dialed.connections[index] = s.openConnection(acceptor)
@@ -68,6 +69,9 @@ func (s *shipper) finishDial(uplink *plan.Uplink, address string) {
 }
 
 func (l *link) open() {
+	l.HasConflict = func(origin string, generation uint64) bool {
+		return slices.ContainsFunc(l.owner.mirrors, func(m *mirror) bool { return m.Origin == origin && m.HasConflict(l.LinkID, generation) })
+	}
 	l.liveness = plan.NewLiveness(l.owner.WallTime(), l.Dialed)
 	l.owner.links = append(l.owner.links, l)
 	for _, connection := range l.connections {
@@ -90,24 +94,26 @@ func (l *link) close() {
 
 func (l *link) monitorConnections() {
 	s, control, bulk := l.owner, l.connections[plan.ControlConnection], l.connections[plan.BulkConnection]
-	verdict := l.liveness.Step(s.WallTime(), [...]plan.Traffic{control.traffic, bulk.traffic}, 2*s.uplinkNetwork.Latency)
-	if verdict.Failed || control.isClosed || bulk.isClosed {
+	result := l.liveness.Step(s.WallTime(), [...]plan.Traffic{control.traffic, bulk.traffic}, 2*s.uplinkNetwork.Latency)
+	if result.Failed || control.isClosed || bulk.isClosed {
 		l.close()
 		return
 	}
 	for index, connection := range l.connections {
-		if verdict.Ping[index] {
+		if result.Ping[index] {
 			connection.sendPacket(pingBytes, func() { connection.remote.sendPacket(pingBytes, func() {}) })
 		}
 	}
-	l.Suspect = verdict.Suspect
+	l.Suspect = result.Suspect
 	l.sendAdvertisement()
 	s.schedule(plan.LivenessInterval, l.monitorConnections)
 }
 
 func (l *link) sendAdvertisement() {
 	advertisement := l.BuildAdvertisement(l.owner, &l.owner.realm.policy, l.owner.view)
-	if message := advertisement.Encode(); !bytes.Equal(message, l.advertised) {
+	lineage := l.owner.realm.history.lineage
+	advertisement.Incarnation = lineage[len(lineage)-1].ID
+	if message := advertisement.Encode(l.Format); !bytes.Equal(message, l.advertised) {
 		l.advertised = message
 		l.connections[plan.ControlConnection].sendPacket(len(message), func() {
 			l.remote.Received = &advertisement
@@ -118,16 +124,27 @@ func (l *link) sendAdvertisement() {
 }
 
 func (l *link) startFetch(receiver *transfer.Receiver, onEnd func(error)) *fetch {
-	return (&fetch{connection: l.connections[plan.BulkConnection], receiver: receiver, onEnd: onEnd, resolve: l.remote.owner.resolveSource, tailDelay: tailDelay}).start()
+	return (&fetch{connection: l.connections[plan.BulkConnection], receiver: receiver, onEnd: onEnd, resolve: l.remote.resolveSource, tailDelay: tailDelay}).start()
 }
 
-// resolveSource returns what another realm may read of origin.
-func (s *shipper) resolveSource(origin string) (transfer.Source, error) {
-	log, err := s.FindLog(origin)
-	if origin == s.realm.name {
-		return transfer.Source{Log: log}, err
+// resolveSource returns what the other end may read of origin.
+func (l *link) resolveSource(origin string) (source transfer.Source, err error) {
+	s := l.owner
+	source.Log, err = s.FindLog(origin)
+	if err != nil {
+		return source, err
 	}
-	return transfer.Source{Log: log, Limit: func() (api.Position, <-chan struct{}) { return s.ReadablePosition(origin), nil }}, err
+	var relayed *replica.Mirror
+	if origin != s.realm.name {
+		s.addOrigin(origin)
+		relayed = s.mirrors[slices.IndexFunc(s.mirrors, func(m *mirror) bool { return m.Origin == origin })].Mirror
+		source.Limit = func() (api.Position, <-chan struct{}) { return s.ReadablePosition(origin), nil }
+		if s.findRealm(l.Realm).hasFilteredCopy(s.findRealm(origin)) {
+			s.counts["exports/relayed_transfer"]++
+		}
+	}
+	err = s.exporter.RestrictSource(&source, relayed, l.Realm, func(request api.StreamAppend) { s.schedule(0, func() { s.proposeRecords(request) }) })
+	return source, err
 }
 
 // routeAppend proposes request or passes it toward its owner. It may never call done.
@@ -164,7 +181,7 @@ func (s *shipper) tryRoutes(routes []plan.CarriedLink, request plan.ForwardReque
 func (l *link) forwardAppend(request plan.ForwardRequest, done api.AppendCallback) {
 	const responseBytes = 100
 	control := l.connections[plan.ControlConnection]
-	control.sendPacket(len(request.Encode()), func() {
+	control.sendPacket(len(request.Encode(l.Format)), func() {
 		request.Path = append(slices.Clip(request.Path), l.remote.Realm)
 		l.remote.owner.routeAppend(request, func(results []api.AppendResult, err error) {
 			control.remote.sendPacket(responseBytes, func() { done(results, err) })

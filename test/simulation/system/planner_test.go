@@ -28,6 +28,7 @@ func newPlanner(owner *server) *planner {
 }
 
 func (p *planner) runRound() {
+	defer setUntil(&p.realm.isCutOff)()
 	if p.node.Status().State != api.StateLeader {
 		// A deposed scheduler goes on for some rounds, and races with its successor.
 		if p.active != nil && p.DrawBool(0.2) {
@@ -42,7 +43,7 @@ func (p *planner) runRound() {
 	if active == nil || p.foldLog() != nil {
 		return
 	}
-	for _, decision := range active.Plan(scheduler.Environment{RealmTime: p.readRealmClock(), Monotonic: p.Now(), Reader: p.readStream, ReadTopology: p.readTopology}) {
+	for _, decision := range active.Plan(scheduler.Environment{RealmTime: p.readRealmClock(), Monotonic: p.Now(), Reader: p.readStream, ListStreams: p.listStreams, ReadTopology: p.readTopology, AreExported: p.shipper.exporter.ArePartitionsExported}) {
 		p.realm.sendAppendTo(p.server, decision.Appends(), clientTimeout, func(results []api.AppendResult, err error) {
 			p.schedule(0, func() { active.Complete(decision, results, err, p.Now()) })
 		})
@@ -50,6 +51,9 @@ func (p *planner) runRound() {
 }
 
 func (p *planner) foldLog() error {
+	if err := p.skipDeletedEvents(); err != nil {
+		return err
+	}
 	for view := p.View(); p.cursor < api.Cursor(view.Position()); {
 		filter := api.Filter{StreamPrefix: model.StreamPrefix(p.realm.name)}
 		page, err := view.ReadEvents(api.ReadEventsRequest{Realm: p.realm.name, After: p.cursor, Stale: true, Filter: filter})
@@ -66,10 +70,19 @@ func (p *planner) foldLog() error {
 
 func (p *planner) readStream(request api.ReadStreamRequest) (api.StreamPage, error) {
 	page, err := p.View().ReadStream(request)
+	return page, convertFault(err)
+}
+
+func (p *planner) listStreams(request api.ListStreamsRequest) (api.StreamList, error) {
+	list, err := p.View().ListStreams(request)
+	return list, convertFault(err)
+}
+
+func convertFault(err error) error {
 	if isCausedByFault(err) {
-		return page, api.AsError(err, api.CodeUnavailable)
+		return api.AsError(err, api.CodeUnavailable)
 	}
-	return page, err
+	return err
 }
 
 func (p *planner) readTopology() (model.Topology, error) {

@@ -46,6 +46,7 @@ func TestRandomRunsReachEveryMechanism(t *testing.T) {
 		"read/stale=false/remote=false", "read/stale=false/remote=true", "read/stale=true/remote=false", "read/stale=true/remote=true",
 		"run/succeeded", "run/" + model.ReasonLeaseExpired, "run/" + model.ReasonNotStarted, "run/" + model.ReasonRequested, "run/" + model.ReasonExitStatus,
 		"blocked_operations", "index_steps", "installed_snapshots", "opened_links", "repaired_ranges", "transferred_block_bytes", "verified_watermarks",
+		"verified_plans", "refused_fetches",
 	}
 	for seed := uint64(1); seed <= 100 && len(missing) > 0; seed++ {
 		counts := runRandomFaults(t, seed).counts
@@ -65,7 +66,7 @@ func runRandomFaults(t *testing.T, seed uint64) *fleet {
 // majority of each realm, and delivery over a network that is never whole.
 func (f *fleet) runFaultPhases() {
 	stopUplinkFaults := f.disturbUplinks()
-	f.foundRealms()
+	f.bootstrapRealms()
 	f.answerLossProbability = simulation.DrawItem(f.Scheduler, 0, 0.02)
 	stopLoad := f.startInEachRealm(func(r *realm) func() { return f.Repeat(100*time.Millisecond, r.sendRequest) })
 	stopBuilds := f.startInEachRealm(func(r *realm) func() {
@@ -127,7 +128,8 @@ func (f *fleet) requireProgressOfMajorities() {
 	}
 	majorities := map[*realm][]*simulation.Node{}
 	defer f.startInEachRealm(func(r *realm) func() {
-		if majorities[r] = r.faults.RepairMajority(r.Nodes); f.DrawBool(0.5) {
+		majorities[r] = r.faults.RepairMajority(r.Nodes)
+		if f.DrawBool(0.5) {
 			simulation.CutPower(simulation.ExcludeNodes(r.Nodes, majorities[r]...)...)
 		}
 		// A process that has seen a disk error may exit later. Its supervisor restarts it.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/test/simulation"
 )
@@ -43,7 +43,7 @@ func (s *server) startRead(origin *realm) {
 			err := simulation.DrawItem(s.Scheduler, check.readStream, check.readStream, check.replayOrigin, check.replayMerged)(origin)
 			if err == nil {
 				s.counts[fmt.Sprintf("read/stale=%t/remote=%t", isStale, origin != s.realm)]++
-			} else if !isCausedByFault(err) && (api.CodeOf(err) != api.CodeUnknownRealm || minEnds[origin] > 0) {
+			} else if !isCausedByFault(err) && !s.isMirrorDeleted(err) && (api.CodeOf(err) != api.CodeUnknownRealm || minEnds[origin] > 0) {
 				s.Failf("read error: node %s cannot read realm %s: %w", s.node.Name, origin.name, err)
 			}
 		})
@@ -61,11 +61,19 @@ type readCheck struct {
 	isStale bool
 	// minEnds has the position of each origin that view must include.
 	minEnds map[*realm]api.Position
+	// filter applies to the merged order.
+	filter api.Filter
 }
 
 // checkEvent also verifies that stored does not exceed the committed watermark.
 func (c readCheck) checkEvent(origin *realm, stored api.Event) {
+	if c.realm.hasFilteredCopy(origin) {
+		stored = c.checkExportedEvent(origin, stored)
+	}
 	origin.history.checkEvent(c.node.Name, stored)
+	if expected := origin.history.lineage.HistoryID(); stored.History != expected {
+		c.Failf("one order: node %s shows position %d of realm %s in history %s, expected %s", c.node.Name, stored.Position, origin.name, stored.History, expected)
+	}
 	if end := c.realm.findVisibleEnd(origin); stored.Position > end {
 		c.Failf("remote prefix: node %s shows position %d of realm %s, of which %d is committed", c.node.Name, stored.Position, origin.name, end)
 	}
@@ -80,6 +88,9 @@ func (c readCheck) readStream(origin *realm) error {
 	positions := h.streams[request.Stream]
 	request.From = new(api.Version(c.Random.IntN(len(positions) + 1)))
 	page, err := c.view.ReadStream(request)
+	if c.isRefusedByExports(origin, request.Stream, err) {
+		return nil
+	}
 	if err != nil && api.CodeOf(err) != api.CodeNotFound {
 		return err
 	}
@@ -90,7 +101,8 @@ func (c readCheck) readStream(origin *realm) error {
 		c.Failf("linearizable read: node %s ends %s at version %d, although the next was visible before the call", c.node.Name, request.Stream, page.LastVersion)
 	}
 	for index, stored := range page.Events {
-		if c.checkEvent(origin, stored); stored.Stream != request.Stream || stored.Version != request.ResolveFrom()+api.Version(index) {
+		c.checkEvent(origin, stored)
+		if stored.Stream != request.Stream || stored.Version != request.ResolveFrom()+api.Version(index) {
 			c.Failf("gapless: node %s answers %+v with %s at index %d", c.node.Name, request, formatEvent(stored), index)
 		}
 	}
@@ -98,13 +110,16 @@ func (c readCheck) readStream(origin *realm) error {
 }
 
 func (c readCheck) replayOrigin(origin *realm) error {
+	if c.realm.hasFilteredCopy(origin) {
+		return c.replayFiltered(origin)
+	}
 	h := origin.history
 	filter := simulation.DrawItem(c.Scheduler, api.Filter{}, api.Filter{Types: []string{"Alarm"}}, api.Filter{StreamPrefix: origin.name + "/sensor-1"})
 	after := c.drawCursor(api.Cursor(c.realm.findVisibleEnd(origin)))
 	request := api.ReadEventsRequest{Realm: origin.name, After: after, Limit: 30, Filter: filter, Stale: c.isStale}
 	if !c.isStale && origin == c.realm && api.Position(after) > c.minEnds[origin] {
 		// No reader had this cursor at the time of the call, so it is a future position.
-		request.FoundingID = new(api.CurrentFounding)
+		request.History = api.CurrentHistory
 	}
 	page, err := c.view.ReadEvents(request)
 	if err != nil {
@@ -134,19 +149,45 @@ func (f *fleet) drawCursor(end api.Cursor) api.Cursor {
 }
 
 func (c readCheck) replayMerged(*realm) error {
-	_, err := c.readMergedPage(c.drawCursor(c.view.Cursor()), 30, map[string]api.Position{})
-	return err
+	page, err := c.readMergedPage(c.drawCursor(c.view.Cursor()), 30, map[string]api.Position{})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(c.checkPlan(page), c.checkTypeFilter(page))
+}
+
+// checkTypeFilter verifies that a filter by type selects exactly the matches among the events of unfiltered.
+func (c readCheck) checkTypeFilter(unfiltered api.EventPage) error {
+	if len(unfiltered.Events) == 0 {
+		return nil
+	}
+	request := api.ReadEventsRequest{After: unfiltered.Events[0].Cursor - 1, Limit: len(unfiltered.Events), Stale: c.isStale, Filter: c.filter}
+	request.Filter.Types = []string{"Alarm"}
+	page, err := c.view.ReadEvents(request)
+	if err != nil {
+		return err
+	}
+	expected := slices.DeleteFunc(slices.Clone(unfiltered.Events), func(stored api.Event) bool { return stored.Type != "Alarm" || stored.Cursor > page.Cursor })
+	actual := slices.DeleteFunc(page.Events, func(stored api.Event) bool { return stored.Cursor > unfiltered.Cursor })
+	if !slices.EqualFunc(actual, expected, func(a, b api.Event) bool { return a.Cursor == b.Cursor && a.ID == b.ID }) {
+		c.Failf("merged order: node %s answers %+v with other events than the %d matches of the unfiltered page", c.node.Name, request, len(expected))
+	}
+	return nil
 }
 
 // readMergedPage verifies that each cursor has one event on all nodes, and that
 // each origin continues from its entry in ends, which it updates.
 func (c readCheck) readMergedPage(after api.Cursor, limit int, ends map[string]api.Position) (api.EventPage, error) {
-	page, err := c.view.ReadEvents(api.ReadEventsRequest{After: after, Limit: limit, Stale: c.isStale})
-	for index, stored := range page.Events {
+	page, err := c.view.ReadEvents(api.ReadEventsRequest{After: after, Limit: limit, Stale: c.isStale, Filter: c.filter})
+	for _, stored := range page.Events {
 		origin, _ := api.SplitStream(stored.Stream)
 		c.checkEvent(c.findRealm(origin), stored)
-		cursor, actual := after+api.Cursor(index+1), mergedEvent{origin, stored.Position}
+		cursor, actual := after+1, mergedEvent{origin, stored.Position}
+		if c.realm.hasFilteredCopy(c.realms[0]) {
+			cursor = max(cursor, stored.Cursor)
+		}
 		previous, hasPrevious := ends[origin]
+		after, hasPrevious = cursor, hasPrevious && !c.realm.hasFilteredCopy(c.findRealm(origin))
 		if known := cmp.Or(c.realm.mergedOrder[cursor], actual); known != actual || stored.Cursor != cursor || hasPrevious && stored.Position != previous+1 {
 			c.Failf("merged order: node %s has %v at cursor %d, after position %d; expected %v at cursor %d", c.node.Name, actual, stored.Cursor, previous, known, cursor)
 		}
@@ -159,19 +200,23 @@ func (c readCheck) readMergedPage(after api.Cursor, limit int, ends map[string]a
 func (s *server) replaysEverything(minEnds map[string]api.Position) bool {
 	ends := map[string]api.Position{}
 	for _, origin := range s.realms {
-		if ends[origin.name] = 0; s.ReadablePosition(origin.name) < minEnds[origin.name] {
+		ends[origin.name] = 0
+		if s.ReadablePosition(origin.name) < minEnds[origin.name] {
 			return false
 		}
 	}
-	check := readCheck{server: s, view: s.View(), isStale: true}
+	check := readCheck{server: s, view: s.View(), isStale: true, filter: s.selectWholeOrigins()}
 	for page := (api.EventPage{}); !page.End; {
 		var err error
-		if page, err = check.readMergedPage(page.Cursor, api.MaxPageEvents, ends); err != nil {
+		page, err = check.readMergedPage(page.Cursor, api.MaxPageEvents, ends)
+		if err != nil {
 			s.logger.Info("the final replay failed", "node", s.node.Name, "error", err)
 			return false
 		}
 	}
-	return !slices.ContainsFunc(s.realms, func(origin *realm) bool { return ends[origin.name] < minEnds[origin.name] })
+	return !slices.ContainsFunc(s.realms, func(origin *realm) bool {
+		return ends[origin.name] < minEnds[origin.name] && !s.realm.hasFilteredCopy(origin)
+	})
 }
 
 // observeWatermarks verifies the watermarks that view is the first to show.
@@ -179,14 +224,14 @@ func (r *realm) observeWatermarks(view *machine.View) {
 	f := r.fleet
 	for _, origin := range view.Origins() {
 		position, h := origin.Watermark.Position, f.findRealm(origin.Realm).history
-		if position <= r.watermarks[origin.Realm] {
+		if position <= r.watermarks[origin.Realm] || len(h.lineage) > 1 { // The readers of runRestores check the mirrors of a restored realm.
 			continue
 		}
 		r.watermarks[origin.Realm] = position
-		if position > h.end() || !h.eventAt(position).EndsAppend {
+		if position > h.end() || !h.eventAt(position).EndsAppend && !r.hasFilteredCopy(f.findRealm(origin.Realm)) {
 			f.Failf("atomicity: the watermark %d of realm %s in realm %s does not end an append", position, origin.Realm, r.name)
 		}
-		if f.DrawBool(0.03) || !r.isReportedByMajority(origin) {
+		if !origin.Placement.IsPlaced() && (f.DrawBool(0.03) || !r.isReportedByMajority(origin)) {
 			r.checkWatermarkDurability(origin)
 		}
 	}
@@ -195,18 +240,18 @@ func (r *realm) observeWatermarks(view *machine.View) {
 func (r *realm) isReportedByMajority(origin machine.Origin) bool {
 	holderCount := 0
 	for _, s := range r.servers {
-		if report := s.shipper.view.Local.FindMirror(origin.Realm); report != nil && report.Durable.Position >= origin.Watermark.Position {
+		if report := s.shipper.view.Local.FindMirror(origin.Realm); !s.isStorageNode() && report != nil && report.Durable.Position >= origin.Watermark.Position {
 			holderCount++
 		}
 	}
-	return holderCount > len(r.Nodes)/2
+	return holderCount > r.countVoters()/2
 }
 
 // checkWatermarkDurability opens the mirrors as a power loss would leave them. A
 // node that has ever lost data counts as a holder: it may have lost them after its report.
 func (r *realm) checkWatermarkDurability(origin machine.Origin) {
 	directory, holderCount := filepath.Join(storeDirectory, machine.MirrorsDirectory, (&machine.History{Origin: origin}).LogName()), 0
-	for _, node := range r.Nodes {
+	for _, node := range r.Nodes[:r.countVoters()] {
 		if node.DataLossCount > 0 {
 			holderCount++
 		} else if log, err := eventlog.Open(node.FS.Crash(nil), directory, eventlog.Options{}); err == nil && log.Contains(origin.Watermark) {
@@ -214,7 +259,7 @@ func (r *realm) checkWatermarkDurability(origin machine.Origin) {
 		}
 	}
 	r.fleet.counts["verified_watermarks"]++
-	if holderCount <= len(r.Nodes)/2 {
-		r.fleet.Failf("watermark durability: %d of the %d nodes of realm %s hold the watermark %v of realm %s", holderCount, len(r.Nodes), r.name, origin.Watermark, origin.Realm)
+	if holderCount <= r.countVoters()/2 {
+		r.fleet.Failf("watermark durability: %d of the %d nodes of realm %s hold the watermark %v of realm %s", holderCount, r.countVoters(), r.name, origin.Watermark, origin.Realm)
 	}
 }

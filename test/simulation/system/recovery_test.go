@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
+	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
-	"github.com/kolvana/realmlog/internal/storage/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
-	"github.com/kolvana/realmlog/internal/vfs"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
@@ -28,7 +28,7 @@ func (r *realm) moveLeadership(target *simulation.Node) {
 }
 
 func TestLastCopyOfAMirrorSpreadsFromANodeThatTheLeaderDoesNotReach(t *testing.T) {
-	f, site := foundSite(t, *simulation.FirstSeed, 3)
+	f, site := bootstrapSite(t, *simulation.FirstSeed, 3)
 	leader, bridge, holder := site.Nodes[0], site.Nodes[1], site.Nodes[2]
 	bridge.CutPower()
 	site.appendBlocks(1)
@@ -59,7 +59,7 @@ func TestLastCopyOfAMirrorSpreadsFromANodeThatTheLeaderDoesNotReach(t *testing.T
 }
 
 func TestFreedSpaceCountsOnANodeThatAFullLeaderDoesNotReach(t *testing.T) {
-	_, site := foundSite(t, *simulation.FirstSeed, 3)
+	_, site := bootstrapSite(t, *simulation.FirstSeed, 3)
 	leader := site.FindLeader()
 	follower := simulation.ExcludeNodes(site.Nodes, leader)[0]
 	for index, node := range []*simulation.Node{follower, leader} {
@@ -75,7 +75,7 @@ func TestFreedSpaceCountsOnANodeThatAFullLeaderDoesNotReach(t *testing.T) {
 
 func TestLogFetchedBeforeAFailedSyncIsDurableAfterTheNextBoot(t *testing.T) {
 	const tailPath = storeDirectory + "/own/tail"
-	_, site := foundSite(t, *simulation.FirstSeed, 3)
+	_, site := bootstrapSite(t, *simulation.FirstSeed, 3)
 	for range 3 * site.Config.CheckpointEntries {
 		site.requireAppend(0)
 	}
@@ -102,7 +102,7 @@ func TestLogFetchedBeforeAFailedSyncIsDurableAfterTheNextBoot(t *testing.T) {
 }
 
 func TestDamagedBlockAcrossTheWatermarkIsFetchedAgainWhileCutOff(t *testing.T) {
-	f, site := foundSite(t, *simulation.FirstSeed, 3)
+	f, site := bootstrapSite(t, *simulation.FirstSeed, 3)
 	headquarters, holder := f.realms[0], site.Nodes[0]
 	headquarters.requireAppend(0)
 	site.requireReplay(recoveryTimeout, f.mapEnds(site.findCommittedEnd), site.Nodes...)
@@ -120,6 +120,6 @@ func TestDamagedBlockAcrossTheWatermarkIsFetchedAgainWhileCutOff(t *testing.T) {
 	eventlogtest.FlipBit(t, holder.FS, storeDirectory+"/mirrors/hq.0/00000000000000000001.seg", 100)
 	require.NotEmpty(t, eventlogtest.FindDamage(t, log.EventLog()))
 
-	site.waitUntil("the mirror is whole", func() bool { return site.servers[holder].View().CheckMirrorsWhole() == nil })
+	site.waitUntil("the mirror is whole", func() bool { return site.servers[holder].View().CheckMirrorsCaughtUp() == nil })
 	site.requireReplay(recoveryTimeout, f.mapEnds(site.findVisibleEnd), holder)
 }

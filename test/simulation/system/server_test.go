@@ -11,11 +11,12 @@ import (
 	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
-	"github.com/kolvana/realmlog/internal/transfer"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
@@ -56,8 +57,8 @@ func (r *realm) bootServer(node *simulation.Node) (_ consensus.StateMachine, err
 	r.rebuildingNodes[node] = r.rebuildingNodes[node] || node.DataLost
 	s := &server{fleet: r.fleet, realm: r, node: node}
 	s.Machine, err = machine.Open(machine.Config{
-		FS: node.FS, Directory: storeDirectory, Realm: r.name, Resources: storage.NewResources(r.resources),
-		Fetch: s.fetchSnapshotLog, OnChange: s.handleChange, IsConfirmed: func() bool { return node.Status().Confirmed },
+		FS: node.FS, Directory: storeDirectory, Realm: r.name, Node: node.Name, CallPeers: s.callPeers, IsStorageNode: s.isStorageNode, Resources: indexedlog.NewResources(r.resources),
+		Archive: r.newArchiveReader(), Fetch: s.fetchSnapshotLog, CallUplink: s.callUplink, OnChange: s.handleChange, IsConfirmed: func() bool { return node.Status().Confirmed },
 	})
 	if err != nil {
 		return nil, err
@@ -68,7 +69,12 @@ func (r *realm) bootServer(node *simulation.Node) (_ consensus.StateMachine, err
 	s.After(0, func() {
 		s.repeat(machine.DiskCheckInterval, s.monitorDisk)
 		s.repeat(maintenanceInterval, s.maintainLogs)
+		s.repeat(maintenanceInterval, s.fillArchives)
 		s.repeat(plan.LivenessInterval, s.shipper.requestStep)
+		s.startRelocator()
+		s.startRetention()
+		s.startArchiver()
+		s.repeat(exportPlanInterval, s.shipper.recordExports)
 		s.repeat(planInterval, newPlanner(s).runRound)
 	})
 	return s, nil
@@ -108,6 +114,7 @@ func (s *server) proposeCommand(command []byte, done api.AppendCallback) {
 }
 
 func (s *server) Origin(realm string) (machine.Origin, bool) { return s.View().Origin(realm) }
+func (s *server) FormatVersion() format.Version              { return s.View().FormatVersion() }
 func (s *server) Origins() []machine.Origin                  { return s.View().Origins() }
 
 func (s *server) convertBlocked(err error) error {
@@ -121,7 +128,9 @@ func (s *server) convertBlocked(err error) error {
 func (s *server) Apply(entries []consensus.Entry) error {
 	for _, entry := range entries {
 		s.realm.history.commitEntry(entry)
+		s.checkEntryFormat(entry)
 	}
+	defer setUntil(&s.realm.isApplying)()
 	return s.convertBlocked(s.Machine.Apply(entries))
 }
 
@@ -132,12 +141,14 @@ func (s *server) Checkpoint() ([]byte, func() error, error) {
 
 func (s *server) Install(ctx context.Context, manifest []byte) error {
 	if !bytes.Equal(manifest, s.installManifest) {
+		s.checkSnapshotFormat(manifest)
 		s.installFetch.cancel()
 		s.installManifest, s.installFork = manifest, nil
 	}
 	if s.installFetch.isActive() {
 		return simulation.ErrWouldBlock
 	}
+	defer setUntil(&s.realm.isCutOff)()
 	err := s.Machine.Install(ctx, manifest)
 	if err == nil {
 		s.counts["installed_snapshots"]++
@@ -184,6 +195,7 @@ func (s *server) handleChange(change machine.Change) {
 	s.reserve.CountWrittenBytes(change.Events)
 	if change.Origins {
 		s.realm.observeWatermarks(s.View())
+		s.realm.observePlacements(s.View())
 		s.shipper.requestStep()
 	}
 	if len(s.uploads) > 0 {
@@ -192,7 +204,8 @@ func (s *server) handleChange(change machine.Change) {
 }
 
 func (s *server) monitorDisk() {
-	if s.reserve.CheckFreeSpace(); s.reserve.ShouldTransferLeadership() {
+	s.reserve.CheckFreeSpace()
+	if s.reserve.ShouldTransferLeadership() {
 		s.stepCore(func(c *core.Core) { c.TransferLeadership() })
 	}
 	if command := s.reserve.PlanDiskState(); command != nil {
@@ -202,6 +215,7 @@ func (s *server) monitorDisk() {
 
 // maintainLogs takes one step of index maintenance, scrubbing and repair. As in production, a failed step is repeated later.
 func (s *server) maintainLogs() {
+	defer setUntil(&s.realm.isCutOff)()
 	if !s.node.CheckError(s.CheckWritable()) {
 		return
 	}
@@ -220,6 +234,7 @@ func (s *server) maintainLogs() {
 		if damaged := log.Events.Damaged(); len(damaged) > 0 && !s.repairFetch.isActive() {
 			s.repairRange(log, simulation.DrawItem(s.Scheduler, damaged...))
 		}
+		s.fillSegments(log.History)
 	}
 	if isIntact {
 		delete(s.realm.damagedNodes, s.node)
@@ -230,6 +245,7 @@ func (s *server) repairRange(log machine.Log, damaged eventlog.Range) {
 	receiver, err := transfer.NewRepairReceiver(log.PeerName, log.Events, damaged)
 	peer := s.drawPeer()
 	if err != nil || peer == nil {
+		_, _ = log.Events.ConfirmDamage(damaged)
 		return
 	}
 	s.repairFetch = s.fetchFromPeer(peer, receiver, func(err error) {

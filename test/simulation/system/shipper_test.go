@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/codec"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/consensus"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
-	"github.com/kolvana/realmlog/internal/transfer"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
@@ -27,17 +28,19 @@ const (
 // shipper drives packages plan and replica for one server.
 type shipper struct {
 	*server
-	view    *plan.View
-	health  plan.Health
-	dialers []*plan.Dialer
-	links   []*link
+	exporter *replica.Exporter
+	placer   replica.Placer
+	view     *plan.View
+	health   plan.Health
+	dialers  []*plan.Dialer
+	links    []*link
 	// mirrors is sorted by origin.
 	mirrors []*mirror
 	reports map[*simulation.Node]receivedReport
 
-	isStepDue, isProposing bool
-	publishedReport        []byte
-	publishTime            time.Duration
+	isStepDue, isProposing, isAccepting, isPlacing bool
+	publishedReport                                []byte
+	publishTime                                    time.Duration
 }
 
 type receivedReport struct {
@@ -46,7 +49,8 @@ type receivedReport struct {
 }
 
 func newShipper(owner *server) *shipper {
-	s := &shipper{server: owner, view: plan.NewView(&plan.Report{Node: owner.node.Name}, nil), reports: map[*simulation.Node]receivedReport{}}
+	s := &shipper{server: owner, exporter: owner.newExporter(), view: plan.NewView(&plan.Report{Node: owner.node.Name}, nil), reports: map[*simulation.Node]receivedReport{}}
+	s.placer = replica.Placer{Policy: &s.realm.policy, MinPlacedEvents: s.realm.minPlacedEvents}
 	for _, uplink := range s.realm.policy.Uplinks {
 		s.dialers = append(s.dialers, plan.NewDialer(uplink.Addresses, s.Random))
 		for _, origin := range uplink.ListOrigins() {
@@ -75,7 +79,7 @@ func (s *shipper) step() {
 	s.isStepDue = false
 	status := s.node.Status()
 	s.view = s.buildView(&status)
-	if s.view.Local.Whole && !s.node.DataLost && !s.realm.damagedNodes[s.node] {
+	if s.view.Local.CaughtUp && !s.node.DataLost && !s.realm.damagedNodes[s.node] {
 		delete(s.realm.rebuildingNodes, s.node)
 	}
 	for _, m := range s.mirrors {
@@ -91,6 +95,8 @@ func (s *shipper) step() {
 	s.publishReport()
 	if status.Confirmed {
 		s.dialUplinks()
+		s.proposeAcceptances()
+		s.proposeCopysets(&status)
 		s.proposeWatermarks(plan.NewQuorum(status.Members, status.Epochs, nil))
 	}
 }
@@ -115,7 +121,7 @@ func (s *shipper) buildView(status *consensus.Status) *plan.View {
 			local.Mirrors, m.needsAttempt = append(local.Mirrors, report), m.needsAttempt || isOutdated
 		}
 	}
-	s.health.Update(s.WallTime(), plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !s.reserve.IsFull(), Origins: origins}, local, peers)
+	s.health.Update(s.WallTime(), plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !s.reserve.IsFull(), Origins: origins, Members: status.Members}, local, peers)
 	for _, carried := range s.links {
 		local.Links = append(local.Links, carried.BuildReport(s, &s.realm.policy, local.HasQuorum))
 	}
@@ -124,7 +130,7 @@ func (s *shipper) buildView(status *consensus.Status) *plan.View {
 
 func (s *shipper) publishReport() {
 	sent := receivedReport{Report: s.view.Local, sendTime: s.Now()}
-	message, urgentFields := (&plan.Gossip{Report: *sent.Report}).Encode(), sent.EncodeUrgentFields()
+	message, urgentFields := (&plan.Gossip{Report: *sent.Report}).Encode(s.View().FormatVersion()), sent.EncodeUrgentFields()
 	if bytes.Equal(urgentFields, s.publishedReport) && s.Now()-s.publishTime < plan.ReportInterval-plan.LivenessInterval {
 		return
 	}
@@ -137,7 +143,8 @@ func (s *shipper) publishReport() {
 }
 
 func (s *shipper) receiveReport(from *simulation.Node, report receivedReport) {
-	if report.receiveTime = s.Now(); report.sendTime > s.reports[from].sendTime {
+	report.receiveTime = s.Now()
+	if report.sendTime > s.reports[from].sendTime {
 		s.reports[from] = report
 		for _, reported := range report.Mirrors {
 			s.addOrigin(reported.Origin)
@@ -152,13 +159,22 @@ func (s *shipper) proposeWatermarks(quorum plan.Quorum) {
 	}
 	var batch []machine.Watermark
 	for _, m := range s.mirrors {
-		if watermark, found := m.ChooseWatermark(s.view, quorum); found {
+		if watermark, found := m.ChooseWatermark(s.realm.distortView(s.view), quorum); found {
 			batch = append(batch, watermark)
 		}
 	}
 	if command, err := s.View().PlanWatermarks(batch); len(batch) > 0 && err == nil {
 		s.isProposing = true
 		s.proposeCommand(command, func([]api.AppendResult, error) { s.schedule(proposalDelay, func() { s.isProposing = false }) })
+	}
+}
+
+func (s *shipper) proposeAcceptances() {
+	for _, m := range s.mirrors {
+		if acceptance, found := m.ChooseAcceptance(s.view); found && !s.isAccepting {
+			s.isAccepting = true
+			s.proposeCommand(machine.EncodeAcceptances([]machine.Acceptance{acceptance}), func([]api.AppendResult, error) { s.isAccepting = false })
+		}
 	}
 }
 
@@ -179,21 +195,22 @@ func (m *mirror) startAttempt() {
 	if err != nil {
 		m.owner.schedule(replica.MaxRetryDelay, func() { m.needsAttempt = true })
 	} else if attempt.Source != (plan.Source{}) {
-		if m.fetch, err = m.startFetch(attempt); err != nil {
+		m.fetch, err = m.startFetch(attempt)
+		if err != nil {
 			m.failAttempt(attempt, err)
 		}
 	}
 }
 
 // unindexedSink stores blocks as a node does during a catch-up. Only reads index them.
-type unindexedSink struct{ *storage.Log }
+type unindexedSink struct{ *indexedlog.Log }
 
 func (s unindexedSink) AppendBlock(raw []byte, verifyChain bool) error {
 	return s.AppendUnindexed(raw, verifyChain)
 }
 
 // selectSink defers indexing in every second boot, because no simulated backlog is long enough to cause that.
-func (m *mirror) selectSink(log *storage.Log) transfer.Sink {
+func (m *mirror) selectSink(log *indexedlog.Log) transfer.Sink {
 	if m.owner.node.BootCount%2 == 0 {
 		return unindexedSink{log}
 	}
@@ -202,18 +219,34 @@ func (m *mirror) selectSink(log *storage.Log) transfer.Sink {
 
 func (m *mirror) startFetch(attempt replica.Attempt) (*fetch, error) {
 	s, source, onEnd := m.owner, attempt.Source, func(err error) { m.failAttempt(attempt, err) }
-	receiver, err := transfer.NewReceiver(attempt.LogName(), m.selectSink(attempt.Log), transfer.FetchOptions{
+	options := transfer.FetchOptions{
 		VerifyChain: source.IsLink(), MaxWindowBytes: s.realm.maxWindowBytes,
-		OnProgress: func(_, _ api.Position) {
+		OnProgress: func(sinkEnd, sourceEnd api.Position) {
+			m.RecordProgress(&attempt, sinkEnd, sourceEnd)
 			m.requestSync()
 			s.wakeUploads()
 		},
-	})
+	}
+	carried := s.findLink(source.Link)
+	if carried != nil {
+		if carried.Format >= format.V2 {
+			// Simulated work takes no time, so the share is fixed: half, all or none of the blocks.
+			options.MaxPackedShare = transfer.FullShare / 2 * transfer.Share(s.node.BootCount%3)
+			options.ReadTail = attempt.Log.Tail
+		}
+		if err := s.exporter.Subscribe(&options, attempt, carried.Format); err != nil {
+			return nil, err
+		}
+	}
+	receiver, err := transfer.NewReceiver(attempt.LogName(), m.selectSink(attempt.Log), options)
 	if err != nil {
 		return nil, err
 	}
-	if carried := s.findLink(source.Link); carried != nil {
+	if carried != nil {
 		return carried.startFetch(receiver, onEnd), nil
+	}
+	if source.Carrier != "" {
+		return s.fetchThroughCarrier(source, receiver, onEnd)
 	}
 	if !source.IsLink() {
 		if peer := s.realm.findServer(s.realm.FindNode(source.Peer)); s.canReach(peer) {
@@ -226,9 +259,11 @@ func (m *mirror) startFetch(attempt replica.Attempt) (*fetch, error) {
 func (m *mirror) failAttempt(attempt replica.Attempt, err error) {
 	s := m.owner
 	s.logger.Info("a transfer failed", "node", s.node.Name, "origin", m.Origin, "source", attempt.Source, "error", err)
-	m.FailAttempt(s.WallTime(), s.view, attempt, err)
+	failure := m.FailAttempt(s.WallTime(), s.view, attempt, err)
 	m.needsAttempt = true
-	if _, isFork := errors.AsType[*transfer.ForkError](err); isFork || errors.Is(err, eventlog.ErrChainMismatch) || errors.Is(err, codec.ErrMalformed) {
+	if len(s.findRealm(m.Origin).replacedLogs) > 0 {
+		m.reportFork(attempt, failure)
+	} else if _, isFork := errors.AsType[*transfer.ForkError](err); isFork || errors.Is(err, eventlog.ErrChainMismatch) || errors.Is(err, bincodec.ErrMalformed) {
 		s.Failf("remote prefix: node %s cannot continue its mirror of %s from %s: %w", s.node.Name, m.Origin, attempt.Source, err)
 	}
 }
@@ -242,7 +277,8 @@ func (m *mirror) requestSync() {
 
 func (m *mirror) syncLog() {
 	s := m.owner
-	if m.isSyncDue = false; !m.NeedsSync(s.WallTime()) {
+	m.isSyncDue = false
+	if !m.NeedsSync(s.WallTime()) {
 		return
 	}
 	if isBlocked, err := m.Sync(s.WallTime); s.node.CheckError(err) && isBlocked {

@@ -1,12 +1,13 @@
 package system
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"slices"
 	"time"
 
-	"github.com/kolvana/realmlog/internal/transfer"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 )
 
 var errConnectionClosed = errors.New("the connection is closed")
@@ -14,7 +15,9 @@ var errConnectionClosed = errors.New("the connection is closed")
 // fetch is the receiving end of one log transfer.
 type fetch struct {
 	connection *endpoint
-	receiver   *transfer.Receiver
+	// link, unless nil, continues connection from the peer that carries it.
+	link     *endpoint
+	receiver *transfer.Receiver
 	// resolve and tailDelay configure the sender.
 	resolve   func(name string) (transfer.Source, error)
 	tailDelay time.Duration
@@ -35,7 +38,7 @@ type upload struct {
 }
 
 func (f *fetch) start() *fetch {
-	remote := f.connection.remote
+	remote := cmp.Or(f.link, f.connection).remote
 	f.upload, f.progressTime = &upload{fetch: f, sender: transfer.NewSender(f.resolve, f.tailDelay)}, remote.owner.Now()
 	remote.owner.uploads = append(remote.owner.uploads, f.upload)
 	remote.addCloseHandler(f.upload.cancel)
@@ -54,10 +57,26 @@ func (s *server) fetchFromPeer(peer *server, receiver *transfer.Receiver, onEnd 
 
 func (f *fetch) sendOutput() {
 	if data := slices.Clone(f.receiver.Poll(f.connection.owner.WallTime())); len(data) > 0 {
-		f.connection.sendPacket(len(data), func() {
+		f.sendToSender(len(data), func() {
 			f.upload.sender.Receive(data)
 			f.upload.sendOutput()
 		})
+	}
+}
+
+func (f *fetch) sendToSender(byteCount int, deliver func()) {
+	if f.link == nil {
+		f.connection.sendPacket(byteCount, deliver)
+	} else {
+		f.connection.sendPacket(byteCount, func() { f.link.sendPacket(byteCount, deliver) })
+	}
+}
+
+func (f *fetch) passToReceiver(data []byte) {
+	if f.link == nil {
+		f.receiveData(data)
+	} else {
+		f.connection.remote.sendPacket(len(data), func() { f.receiveData(data) })
 	}
 }
 
@@ -68,7 +87,8 @@ func (f *fetch) receiveData(data []byte) {
 	owner := f.connection.owner
 	sealedBytes, err := f.receiver.Receive(owner.WallTime(), data)
 	owner.counts["transferred_block_bytes"] += sealedBytes
-	if f.progressTime = owner.Now(); err != nil || f.receiver.Done() {
+	f.progressTime = owner.Now()
+	if err != nil || f.receiver.Done() {
 		f.finish(err)
 	} else {
 		f.sendOutput()
@@ -98,7 +118,7 @@ func (f *fetch) isActive() bool { return f != nil && !f.hasEnded }
 func (f *fetch) cancel() {
 	if f.isActive() {
 		f.hasEnded = true
-		f.connection.sendPacket(0, f.upload.cancel)
+		f.sendToSender(0, f.upload.cancel)
 	}
 }
 
@@ -106,10 +126,14 @@ func (u *upload) cancel() { u.hasEnded = true }
 
 // sendOutput splits the data at random offsets, so that a cut can fall anywhere in a block.
 func (u *upload) sendOutput() {
-	connection := u.fetch.connection.remote
+	connection := cmp.Or(u.fetch.link, u.fetch.connection).remote
+	if connection.owner.realm == u.fetch.connection.owner.realm {
+		defer setUntil(&connection.owner.realm.isCutOff)()
+	}
 	for owner := connection.owner; !u.hasEnded; {
 		output, err := u.sender.Poll(owner.WallTime())
-		if u.hasEnded = err != nil; len(output.Data) == 0 {
+		u.hasEnded = err != nil
+		if len(output.Data) == 0 {
 			if output.WakeAt.After(u.wakeAt) {
 				u.wakeAt = output.WakeAt
 				owner.schedule(u.wakeAt.Sub(owner.WallTime()), u.sendOutput)
@@ -117,7 +141,7 @@ func (u *upload) sendOutput() {
 			return
 		}
 		for data := range slices.Chunk(slices.Clone(output.Data), len(output.Data)/4+1+owner.Random.IntN(2*len(output.Data))) {
-			connection.sendPacket(len(data), func() { u.fetch.receiveData(data) })
+			connection.sendPacket(len(data), func() { u.fetch.passToReceiver(data) })
 		}
 	}
 }

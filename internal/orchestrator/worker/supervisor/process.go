@@ -15,8 +15,6 @@ import (
 const (
 	processName      = "realmlog-job-supervisor"
 	socketDescriptor = 3
-	// maxTimerDelay bounds how late a deadline is noticed after the machine resumes, because timers stop during a suspend.
-	maxTimerDelay = time.Second
 )
 
 // init turns any executable that imports this package into the supervisor
@@ -50,7 +48,8 @@ type supervisedJob struct {
 
 func superviseJobs() error {
 	socket, err := newConnection(socketDescriptor)
-	if err = errors.Join(err, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)); err != nil {
+	err = errors.Join(err, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+	if err != nil {
 		return err
 	}
 	// Jobs do not get the descriptors that the caller inherited. Kernels before 5.11 lack this flag.
@@ -59,20 +58,28 @@ func superviseJobs() error {
 	signal.Notify(make(chan os.Signal, 1), unix.SIGTERM, unix.SIGINT, unix.SIGHUP)
 	childExited, requests := make(chan os.Signal, 1), make(chan request)
 	signal.Notify(childExited, unix.SIGCHLD)
+	timer, err := newDeadlineTimer()
+	if err != nil {
+		return err
+	}
 	go receiveRequests(socket, requests)
 
 	table := jobTable{socket, make(map[uint64]*supervisedJob), make(map[int]*supervisedJob)}
 	for requests != nil || len(table.byTag) > 0 {
 		select {
 		case received, isOpen := <-requests:
-			if table.handleRequest(received); !isOpen {
+			table.handleRequest(received)
+			if !isOpen {
 				requests = nil
 			}
 		case <-childExited:
-		case <-table.startTimer():
+		case <-timer.expired:
 		}
 		table.reapChildren()
 		table.endJobs(requests == nil)
+		if err := timer.setDeadline(table.findNextDeadline()); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -90,17 +97,19 @@ func receiveRequests(socket *connection, requests chan<- request) {
 	}
 }
 
-func (t *jobTable) startTimer() <-chan time.Time {
-	if len(t.byTag) == 0 {
-		return nil
-	}
-	delay, now := maxTimerDelay, Now()
+// findNextDeadline returns the earliest deadline of a job, or 0 if there is no job.
+func (t *jobTable) findNextDeadline() (next time.Duration) {
 	for _, job := range t.byTag {
-		if !job.isEnding {
-			delay = min(delay, job.deadline-now)
+		deadline := job.deadline
+		if job.isEnding {
+			// The kill is repeated until no process is left.
+			deadline = Now() + deadlineRepeatInterval
+		}
+		if next == 0 || deadline < next {
+			next = deadline
 		}
 	}
-	return time.After(delay)
+	return next
 }
 
 func (t *jobTable) handleRequest(received request) {
@@ -114,7 +123,8 @@ func (t *jobTable) handleRequest(received request) {
 		return
 	}
 	job := &supervisedJob{response: response{Tag: received.Tag}, deadline: received.Deadline}
-	if t.byTag[job.Tag] = job; Now() >= job.deadline {
+	t.byTag[job.Tag] = job
+	if Now() >= job.deadline {
 		return
 	}
 	pid, err := startProcess(received)

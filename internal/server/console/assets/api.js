@@ -1,5 +1,7 @@
 // Requests to the node that served the page.
 
+import { quotePayloads } from "./payload.js";
+
 const requestTimeoutMs = 25_000;
 
 /** An error answer of the API. */
@@ -77,7 +79,7 @@ export async function fetchJSON(path, query, signal) {
 }
 
 /**
- * Reads a stream without needing a majority. Numbers that a double would change keep their source text.
+ * Reads a stream without needing a majority. The data and metadata of its events are JSON source text.
  * @param {string | undefined} stream
  * @param {Query} query
  * @param {AbortSignal} signal
@@ -85,16 +87,7 @@ export async function fetchJSON(path, query, signal) {
  */
 export async function fetchStreamPage(stream, query, signal) {
   const text = await fetchText(formatItemPath("streams", stream), { ...query, consistency: "stale" }, signal);
-  return JSON.parse(text, preserveNumber);
-}
-
-/**
- * @param {string} _key
- * @param {unknown} value
- * @param {{source: string}} context
- */
-function preserveNumber(_key, value, { source }) {
-  return typeof value === "number" && String(value) !== source ? JSON.rawJSON(source) : value;
+  return JSON.parse(quotePayloads(text));
 }
 
 /**

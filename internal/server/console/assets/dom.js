@@ -59,3 +59,17 @@ export function patchNode(target, source) {
     else target.append(child);
   }
 }
+
+/**
+ * Is patchNode, which can give a link another target. The keyboard focus follows the former target, or else is dropped.
+ * @param {Element} target
+ * @param {Element} source
+ */
+export function patchKeepingFocus(target, source) {
+  const focused = document.activeElement instanceof HTMLAnchorElement ? document.activeElement : undefined;
+  const href = focused?.href;
+  patchNode(target, source);
+  if (!focused || (focused.isConnected && focused.href === href)) return;
+  focused.blur();
+  [...target.querySelectorAll("a")].find((link) => link.href === href)?.focus({ preventScroll: true });
+}

@@ -1,9 +1,9 @@
 // Routing and refreshing. A view's whole state is in the URL fragment: #/VIEW?QUERY.
 
 import { fetchJSON } from "./api.js";
-import { formatViewURL, renderNote, renderState } from "./components.js";
-import { createElement, findElement, patchNode } from "./dom.js";
-import { recordSample } from "./remote_realms.js";
+import { formatViewURL, renderFilterForm, renderInput, renderNote, renderState } from "./components.js";
+import { createElement, findElement, patchKeepingFocus } from "./dom.js";
+import { listRealmNames, recordSample } from "./remote_realms.js";
 import { loadPartition, loadRun, loadWant } from "./views/build_details.js";
 import { loadPartitions, loadRuns, loadWants, loadWorkers } from "./views/build_lists.js";
 import { loadGrid } from "./views/grid.js";
@@ -50,24 +50,47 @@ function openView() {
   }
   findElement("#error").replaceChildren();
   findElement("main").replaceChildren(renderNote("Loading…"));
-  void refreshView(route, Object.fromEntries(new URLSearchParams(search)), navigation.signal);
+  void refreshView(name ?? "", route, Object.fromEntries(new URLSearchParams(search)), navigation.signal);
+}
+
+/**
+ * Returns a form with the parameters of a view that has failed to load.
+ * @param {string} name
+ * @param {Query} query
+ */
+function renderCorrectionForm(name, query) {
+  const inputs = Object.entries(query).map(([parameter, value]) => renderInput(parameter, parameter, value));
+  return inputs.length > 0 ? renderFilterForm(name, ...inputs) : "";
+}
+
+/**
+ * Accepts a prefix that starts with its realm, as the lists show it.
+ * @param {Query} query
+ * @param {Status} status
+ * @returns {Query}
+ */
+function resolvePrefix(query, status) {
+  const realm = listRealmNames(status).find((name) => query.prefix?.startsWith(`${name}/`));
+  return realm ? { ...query, realm, prefix: query.prefix?.slice(realm.length + 1) } : query;
 }
 
 /**
  * Loads the view repeatedly until signal aborts.
+ * @param {string} name
  * @param {Route} route
  * @param {Query} query
  * @param {AbortSignal} signal
  */
-async function refreshView(route, query, signal) {
+async function refreshView(name, route, query, signal) {
   const main = findElement("main");
   for (let hasContent = false; !signal.aborted;) {
     const startMs = performance.now();
     let delayMs = route.refreshSeconds * 1000;
     try {
-      const content = await route.load(query, await refreshStatus(signal), signal);
+      const status = await refreshStatus(signal);
+      const content = await route.load(resolvePrefix(query, status), status, signal);
       if (signal.aborted) return;
-      patchNode(main, createElement("main", {}, ...content));
+      patchKeepingFocus(main, createElement("main", {}, ...content));
       findElement("#error").replaceChildren();
       document.title = `${findElement("h1").textContent} · realmlog`;
       hasContent = true;
@@ -76,7 +99,7 @@ async function refreshView(route, query, signal) {
       if (signal.aborted) return;
       const message = error instanceof Error ? error.message : String(error);
       findElement("#error").replaceChildren(message, hasContent ? " The data below is out of date; retrying." : "");
-      if (!hasContent) main.replaceChildren();
+      if (!hasContent) patchKeepingFocus(main, createElement("main", {}, renderCorrectionForm(name, query)));
     }
     await new Promise((resolve) => setTimeout(resolve, delayMs));
     if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
@@ -90,7 +113,8 @@ async function refreshStatus(signal) {
     /** @type {Status} */
     const status = await fetchJSON("/v1/status", {}, signal);
     recordSample(status);
-    identity.replaceChildren(`${status.realm} / ${status.node} `, renderState(status.ready ? "ready" : "not_ready"));
+    const readiness = status.ready ? "ready" : "not_ready";
+    identity.replaceChildren(`${status.realm} / ${status.node} `, renderState(status.leader ? readiness : "no_leader"));
     return status;
   } catch (error) {
     if (!signal.aborted) identity.querySelector(".state")?.replaceWith(renderState("unknown"));
@@ -102,7 +126,7 @@ async function refreshStatus(signal) {
 function applyFilterForm(event) {
   event.preventDefault();
   if (!(event.target instanceof HTMLFormElement)) return;
-  const query = Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, String(value)]));
+  const query = Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, String(value).trim()]));
   location.hash = formatViewURL(event.target.dataset.view ?? "", query);
 }
 

@@ -10,14 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
-	"github.com/kolvana/realmlog/internal/storage"
-	"github.com/kolvana/realmlog/internal/storage/eventlog"
-	"github.com/kolvana/realmlog/internal/storage/index"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/history"
+	"github.com/kolvana/realmlog/internal/log/index"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/store/machine"
-	"github.com/kolvana/realmlog/internal/transfer"
-	"github.com/kolvana/realmlog/internal/vfs"
 )
 
 // Directory is where a Node keeps its logs.
@@ -50,7 +52,7 @@ func Open(t T, config machine.Config) *Node {
 	}
 	config.Directory = cmp.Or(config.Directory, Directory)
 	if config.Resources == nil {
-		config.Resources = storage.NewResources(storage.ResourceOptions{ReadConcurrency: 1, Index: index.ResourceOptions{MemtableEvents: 256}})
+		config.Resources = indexedlog.NewResources(indexedlog.ResourceOptions{ReadConcurrency: 1, Index: index.ResourceOptions{MemtableEvents: 256}})
 	}
 	opened, err := machine.Open(config)
 	require.NoError(t, err)
@@ -58,7 +60,7 @@ func Open(t T, config machine.Config) *Node {
 	return &Node{Machine: opened, Realm: config.Realm, RealmID: "id-of-" + config.Realm, t: t}
 }
 
-// NewRealm returns a founded realm with the given count of events after RealmCreated.
+// NewRealm returns a bootstrapped realm with the given count of events after RealmCreated.
 func NewRealm(t T, realm string, eventCount int) *Node {
 	node := Open(t, machine.Config{Realm: realm})
 	node.AppendEvents("event", eventCount)
@@ -74,7 +76,7 @@ type Outcome struct {
 // Commit applies one entry with commands, a second after the previous one.
 func (n *Node) Commit(commands ...[]byte) []Outcome {
 	entryCount := len(n.Entries) + 1
-	entry := core.Entry{Index: core.RaftIndex(entryCount), Time: StartTime.Add(time.Duration(entryCount) * time.Second), RealmID: n.RealmID, Commands: commands}
+	entry := core.Entry{Index: core.RaftIndex(entryCount), Time: StartTime.Add(time.Duration(entryCount) * time.Second), RealmID: n.RealmID, Format: format.Newest, Commands: commands}
 	n.Entries = append(n.Entries, entry)
 	return n.ApplyProposed(entry)
 }
@@ -121,7 +123,7 @@ func (n *Node) ReadMark(position api.Position) event.Mark {
 
 // NewWatermark returns the watermark that advances a mirror of n from its current state to position.
 func (n *Node) NewWatermark(current machine.Origin, position api.Position) machine.Watermark {
-	return machine.Watermark{Origin: n.Realm, Generation: current.Generation, Previous: current.Watermark, Mark: n.ReadMark(position)}
+	return machine.Watermark{Origin: n.Realm, Generation: current.Generation, Epoch: current.Placement.Epoch, Previous: current.Watermark, Mark: n.ReadMark(position)}
 }
 
 // Receive extends the mirror of origin up to position, without a watermark.
@@ -154,9 +156,12 @@ func (n *Node) SaveCheckpoint() []byte {
 	return manifest
 }
 
-// Replay returns the events of all pages of request.
+// Replay returns the events of all pages of request, and requires that plans and groups give the same.
 func (n *Node) Replay(request api.ReadEventsRequest) []api.Event {
-	return Replay(n.t, n.View().ReadEvents, request)
+	view := n.View()
+	events := Replay(n.t, view.ReadEvents, request)
+	RequirePlannedReplay(n.t, Source{View: view, MaxPlanEvents: 700}, request, events)
+	return events
 }
 
 // Replay returns the events of all pages of request, as readPage returns them.
@@ -167,11 +172,12 @@ func Replay(t require.TestingT, readPage func(api.ReadEventsRequest) (api.EventP
 		if request.Limit > 0 {
 			require.LessOrEqual(t, len(page.Events), request.Limit)
 		}
-		if events = append(events, page.Events...); page.End {
+		events = append(events, page.Events...)
+		if page.End {
 			return events
 		}
 		require.NotEqual(t, request.After, page.Cursor, "a page before the end must advance the cursor")
-		request.After, request.Generation = page.Cursor, new(page.Generation)
+		request.Advance(page)
 	}
 }
 
@@ -179,6 +185,15 @@ func Replay(t require.TestingT, readPage func(api.ReadEventsRequest) (api.EventP
 func UsePositionCursors(events []api.Event) []api.Event {
 	for index := range events {
 		events[index].Cursor = api.Cursor(events[index].Position)
+	}
+	return events
+}
+
+// UseOriginView removes from events what depends on the realm that answered: cursor offsets, and its IDs for rolled-back histories.
+func UseOriginView(events []api.Event) []api.Event {
+	events = UsePositionCursors(slices.Clone(events))
+	for index := range events {
+		events[index].History = history.RemoveBranch(events[index].History)
 	}
 	return events
 }
@@ -195,7 +210,8 @@ func CopyLog(source *eventlog.Log, sink transfer.Sink, last api.Position) error 
 	}
 	for err == nil && sink.End() < last {
 		var raw []byte
-		if raw, _, err = source.Export(nil, eventlog.Range{First: sink.End() + 1, Last: last}, 1); err == nil {
+		raw, _, err = source.Export(nil, eventlog.Range{First: sink.End() + 1, Last: last}, 1)
+		if err == nil {
 			err = sink.AppendBlock(raw, true)
 		}
 	}

@@ -25,7 +25,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/internal/auth/login"
-	"github.com/kolvana/realmlog/internal/notify"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/test/checker"
 	"github.com/kolvana/realmlog/test/checker/traffic"
 )
@@ -47,6 +47,7 @@ func main() {
 	flag.DurationVar(&o.settleTimeout, "settle-timeout", 5*time.Minute, "time for all nodes to be ready and current, before and after the load")
 	flag.DurationVar(&o.limits.MaxUnavailability, "max-unavailability", o.limits.MaxUnavailability, "longest time without an acknowledgement; include the longest loss of a majority")
 	flag.DurationVar(&o.limits.MaxClockError, "max-clock-error", o.limits.MaxClockError, "largest distance of a commit time from this machine's clock")
+	flag.BoolVar(&o.HasRetention, "retention", false, "the nodes delete archived events")
 	flag.BoolVar(&o.completesHistory, "complete", false, "record the final replays that -history lacks, from its running nodes, before the check")
 	o.ReportProgress = func(step string) { slog.Info(step) }
 	flag.Parse()

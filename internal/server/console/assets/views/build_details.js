@@ -8,13 +8,13 @@ import {
   renderLink,
   renderMirrorWarning,
   renderNote,
-  renderPreformatted,
   renderSection,
   renderState,
   renderTable,
 } from "../components.js";
 import { createElement } from "../dom.js";
 import { extractRealm, formatCount, formatTime } from "../format.js";
+import { decodeUTF8 } from "../payload.js";
 import {
   partitionColumn,
   renderPartitionLink,
@@ -45,6 +45,9 @@ export async function loadPartition(query, status, signal) {
       Message: partition.message,
       Updated: formatTime(partition.updated_at),
       Output: output && `${formatCount(output.size_bytes)} bytes, SHA-256 ${output.sha256}`,
+      Download: output && !output.uri && createElement("a", { href: formatItemPath("outputs", name), download: "" }, "output"),
+      "Code version": partition.code_version,
+      "Omitted inputs": partition.omitted_inputs?.join(", "),
       "Output URI": output?.uri,
     }),
     ...(await Promise.all([
@@ -165,7 +168,12 @@ export async function loadRun(query, status, signal) {
       Started: formatTime(run.started_at),
       Ended: formatTime(run.ended_at),
     }),
-    renderSection("Log", log ? renderPreformatted(log) : renderEmptyState("The run has logged nothing.")),
+    renderSection(
+      "Log",
+      log
+        ? createElement("div", { class: "panel log", tabindex: "0" }, createElement("pre", {}, log))
+        : renderEmptyState("The run has logged nothing."),
+    ),
     renderInstances("Inputs", run.inputs),
   ];
 }
@@ -184,5 +192,6 @@ async function fetchLog(path, signal) {
     hasMore = !page.end && page.next > from;
     from = page.next;
   }
-  return new TextDecoder().decode(Uint8Array.from(bytes, (character) => character.charCodeAt(0)));
+  // eslint-disable-next-line no-control-regex -- ESC starts the control sequences of terminals.
+  return decodeUTF8(bytes).replaceAll(/\x1b\[[0-?]*[ -/]*[@-~]/g, "");
 }

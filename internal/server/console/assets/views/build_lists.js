@@ -83,7 +83,7 @@ export const loadPartitions = createListView(
   "partitions",
   "Partitions",
   [partitionColumn, stateColumn, runColumn, { title: "Updated", render: (partition) => formatTime(partition.updated_at) }],
-  ["missing", "building", "built", "failed", "tainted"],
+  ["missing", "building", "built", "failed", "tainted", "stale"],
 );
 
 export const loadWorkers = createListView(
@@ -95,8 +95,9 @@ export const loadWorkers = createListView(
     { title: "Slots", className: "number", render: (worker) => String(worker.slots) },
     { title: "Labels", className: "wrap", render: (worker) => worker.labels?.join(", ") },
     { title: "Registered", render: (worker) => formatTime(worker.registered_at) },
+    { title: "Quarantine", className: "wrap", render: (worker) => worker.quarantine_reason },
   ],
-  ["ready", "draining", "drained", "lost", "stopped"],
+  ["ready", "draining", "drained", "quarantined", "lost", "stopped"],
 );
 
 /**

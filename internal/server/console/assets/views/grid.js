@@ -21,7 +21,7 @@ import { listRealmNames, listRemoteRealms } from "../remote_realms.js";
  * A symbol per state, so that color is not the only indicator.
  * @type {Record<string, string>}
  */
-const symbols = { built: "✓", building: "›", waiting: "…", failed: "×", tainted: "!", missing: "" };
+const symbols = { built: "✓", building: "›", waiting: "…", failed: "×", tainted: "!", stale: "~", missing: "" };
 
 /** @type {View} */
 export async function loadGrid(query, status, signal) {

@@ -27,12 +27,18 @@ export async function loadRealms(query, status) {
     remotes,
     query.realm ? `This node has no mirror of ${query.realm}.` : "No other realm is linked to this one.",
   );
-  const forks = remotes.map(
-    ({ mirror }) => mirror.fork && renderWarning(`The mirror of ${mirror.realm} has stopped: ${mirror.fork}`),
-  );
+  const problems = remotes.flatMap(({ mirror, link }) => [
+    ...(mirror.health?.problems ?? []).map((problem) => renderWarning(`${mirror.realm}: ${problem.message}`)),
+    mirror.fork && renderWarning(`Fork of ${mirror.realm}: ${mirror.fork}`),
+    link?.rejects_history && renderWarning(`${mirror.realm} rejects this history of ${status.realm}.`),
+  ]);
   const charts = remotes.length > 0 && renderCharts(remotes);
   if (query.realm)
-    return [renderHeading(`Mirror of ${query.realm}`, renderLink("All realms", "realms", {})), ...forks, charts, table];
+    return [renderHeading(`Mirror of ${query.realm}`, renderLink("All realms", "realms", {})), ...problems, charts, table];
+  const unreachableNames = status.members.filter((member) => !member.reachable).map((member) => member.name);
+  const disconnectedNames = remotes
+    .filter((remote) => remote.state === "disconnected" && !remote.mirror.retired)
+    .map((remote) => remote.mirror.realm);
   const counts = statesBySeverity.flatMap((state) => {
     const count = remotes.filter((remote) => remote.state === state).length;
     return count > 0 ? [`${count} ${state}`] : [];
@@ -43,7 +49,10 @@ export async function loadRealms(query, status) {
       renderNote(`Position ${formatCount(status.position)} · term ${status.term} · release ${status.release}`),
     ),
     status.detail && renderWarning(status.detail),
-    ...forks,
+    unreachableNames.length > 0 && renderWarning(`Unreachable nodes: ${unreachableNames.join(", ")}`),
+    disconnectedNames.length > 0 && renderWarning(`Disconnected: ${disconnectedNames.join(", ")}`),
+    ...renderPlacementWarnings(status.placement),
+    ...problems,
     createElement(
       "ul",
       { class: "nodes", "aria-label": "Nodes" },
@@ -54,15 +63,23 @@ export async function loadRealms(query, status) {
   ];
 }
 
+/** @param {PlacementStatus | undefined} placement */
+function renderPlacementWarnings(placement) {
+  if (!placement?.under_replicated_segments) return [];
+  const counts = `${placement.under_replicated_segments} of ${placement.segments} segments`;
+  return [renderWarning(`${counts} lack a copy (${formatCount(placement.under_replicated_events)} events).`)];
+}
+
 /**
- * A node knows the roles of its peers, but not their health.
  * @param {Member} member
  * @param {Status} status
  */
 function renderMember(member, status) {
   const isLocal = member.name === status.node;
   const peerRole = member.name === status.leader ? "leader" : "voter";
-  const role = member.learner ? "learner" : isLocal ? status.state : peerRole;
+  const learnerRole = member.storage ? "storage" : "learner";
+  const role = member.learner ? learnerRole : isLocal ? status.state : peerRole;
+  const share = status.placement?.nodes.find((node) => node.name === member.name);
   const name =
     isLocal || !member.http_address
       ? createElement("strong", {}, member.name)
@@ -72,8 +89,10 @@ function renderMember(member, status) {
     { class: "panel" },
     name,
     " ",
-    renderState(role),
+    renderState(member.reachable ? role : "unreachable"),
+    member.reachable && !member.serving && renderState("not_ready"),
     renderNote(isLocal ? "this node" : member.http_address),
+    share && renderNote(`${formatCount(share.events)} placed events${share.draining ? ", draining" : ""}`),
   );
 }
 
@@ -128,6 +147,7 @@ const remoteColumns = [
   { title: "Outbound backlog", className: "number", render: (remote) => remote.link && renderTrend(remote, getOutboundBacklog) },
   { title: "Events/s", className: "number", render: ({ mirror }) => formatCount(mirror.events_per_second) },
   { title: "Mirrored events", className: "number", render: ({ mirror }) => formatCount(mirror.position) },
+  { title: "Health", render: ({ mirror }) => renderState(mirror.health?.state ?? "unknown") },
   { title: "Link", render: ({ link }) => link?.connected && `${link.node} – ${link.remote_node}` },
   {
     title: "Browse",

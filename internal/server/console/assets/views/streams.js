@@ -19,6 +19,7 @@ import {
 } from "../components.js";
 import { createElement } from "../dom.js";
 import { extractRealm, formatCount, formatTime } from "../format.js";
+import { formatBytes, indentJSON } from "../payload.js";
 import { listRealmNames } from "../remote_realms.js";
 
 const previewLength = 200;
@@ -79,7 +80,7 @@ export async function loadStream(query, status, signal) {
         {
           title: "Data",
           className: "preview",
-          render: (event) => truncatePreview(formatPayload(event.data, event.data_base64, 0)),
+          render: (event) => truncatePreview(formatPayload(event.data, event.data_base64, String)),
         },
       ],
       page.events,
@@ -106,8 +107,8 @@ export async function loadEvent(query, _status, signal) {
       ID: event.id,
       Time: event.time,
     }),
-    renderPayload("Data", formatPayload(event.data, event.data_base64, 2)),
-    renderPayload("Metadata", formatPayload(event.metadata, event.metadata_base64, 2)),
+    renderPayload("Data", formatPayload(event.data, event.data_base64, indentJSON)),
+    renderPayload("Metadata", formatPayload(event.metadata, event.metadata_base64, indentJSON)),
   ];
 }
 
@@ -120,12 +121,10 @@ function renderPayload(title, text) {
 }
 
 /**
- * @param {unknown} value
+ * @param {string | undefined} json
  * @param {string | undefined} base64
- * @param {number} indentation
+ * @param {(json: string) => string} formatJSON
  */
-function formatPayload(value, base64, indentation) {
-  if (base64 === "") return "";
-  if (value !== undefined) return JSON.stringify(value, null, indentation);
-  return base64 ? `base64: ${base64}` : "";
+function formatPayload(json, base64, formatJSON) {
+  return json === undefined || base64 === "" ? formatBytes(base64 ?? "") : formatJSON(json);
 }

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/log/history"
+	"github.com/kolvana/realmlog/internal/protoconv"
+)
+
+// maxUnmirroredStreams bounds the memory of a client that appends to other realms and never reads.
+const maxUnmirroredStreams = 4096
+
+// forwardedAppend is an acknowledged append to another realm.
+type forwardedAppend struct {
+	history.Point
+	acknowledgedAt time.Time
+}
+
+// unmirroredAppends has the forwarded appends that the connected realm is not yet known to have mirrored.
+type unmirroredAppends struct {
+	// count is the length of streams, so that reads need no lock while there are none.
+	count atomic.Int64
+	mutex sync.Mutex
+	// streams has the last append to each stream. Beyond maxUnmirroredStreams, the key REALM/ stands for all of a realm.
+	streams map[string]forwardedAppend
+}
+
+func (u *unmirroredAppends) addResults(results []api.AppendResult) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.streams == nil {
+		u.streams = map[string]forwardedAppend{}
+	}
+	for _, result := range results {
+		key := strings.Clone(result.Stream)
+		realm, _ := api.SplitStream(key)
+		if _, exists := u.streams[key]; !exists && len(u.streams) >= maxUnmirroredStreams {
+			key = realm + "/"
+		}
+		if previous := u.streams[key]; result.Position > previous.Position || result.Position > 0 && result.History != previous.History {
+			u.streams[key] = forwardedAppend{history.Point{Realm: realm, History: result.History, Position: result.Position}, time.Now()}
+		}
+	}
+	u.count.Store(int64(len(u.streams)))
+}
+
+// findLatest returns, by realm, the last append to a stream that starts with prefix or, with isExact, equals it.
+func (u *unmirroredAppends) findLatest(prefix string, isExact bool) map[string]forwardedAppend {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	latest := map[string]forwardedAppend{}
+	include := func(pending forwardedAppend) {
+		if pending.Position > latest[pending.Realm].Position {
+			latest[pending.Realm] = pending
+		}
+	}
+	realm, _ := api.SplitStream(prefix)
+	include(u.streams[realm+"/"])
+	include(u.streams[prefix])
+	if !isExact {
+		for stream, pending := range u.streams {
+			if strings.HasPrefix(stream, prefix) {
+				include(pending)
+			}
+		}
+	}
+	return latest
+}
+
+// removeThrough forgets the appends up to last.
+func (u *unmirroredAppends) removeThrough(last history.Point) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	maps.DeleteFunc(u.streams, func(_ string, pending forwardedAppend) bool {
+		return pending.Realm == last.Realm && pending.History == last.History && pending.Position <= last.Position
+	})
+	u.count.Store(int64(len(u.streams)))
+}
+
+// awaitOwnAppends waits until the connected realm has mirrored what this client has appended to the streams
+// that findLatest selects. Reads that are not stale never move backwards, so each later one includes those events.
+//
+// A read of one realm fails if they do not arrive. A read of several realms waits only for
+// recent appends and then goes on, so that a site that is cut off does not hide all others.
+func (c *Client) awaitOwnAppends(ctx context.Context, prefix string, isExact bool) error {
+	if c.unmirrored.count.Load() == 0 {
+		return nil
+	}
+	timeout, readsOneRealm := cmp.Or(max(c.retryTimeout, 0), DefaultRetryTimeout), strings.Contains(prefix, "/")
+	for _, pending := range c.unmirrored.findLatest(prefix, isExact) {
+		start := pending.acknowledgedAt
+		if readsOneRealm {
+			start = time.Now()
+		}
+		if !c.awaitMirror(ctx, pending.Point, start.Add(timeout)) && readsOneRealm {
+			return api.Errorf(api.CodeUnavailable, "the mirror of realm %q has not reached position %d, which this client has appended; retry, or accept a prefix with a stale read",
+				pending.Realm, pending.Position)
+		}
+	}
+	return nil
+}
+
+// awaitMirror reports whether the event at point has arrived before deadline, or never will.
+func (c *Client) awaitMirror(ctx context.Context, point history.Point, deadline time.Time) bool {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	request := api.ReadEventsRequest{
+		Realm: point.Realm, After: api.Cursor(point.Position), History: cmp.Or(point.History, api.CurrentHistory), MinPosition: point.Position, Limit: 1,
+		Filter: api.Filter{Origins: []string{"no-origin"}}, // A restored site returns no events of a filtered copy after a position.
+	}
+	err := c.invoke(ctx, readCall, pb.Store_ReadEvents_FullMethodName, protoconv.ToReadEventsRequest(request), &pb.EventPage{})
+	if err != nil && (api.IsTransient(err) || ctx.Err() != nil) {
+		return false
+	}
+	c.unmirrored.removeThrough(point)
+	return true
+}

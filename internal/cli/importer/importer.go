@@ -1,0 +1,187 @@
+// Package importer appends JSON Lines, CSV or CloudEvents to a store, so that a repeated import adds no duplicates.
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// Appender is the part of api.Store that an import needs. It must be safe for concurrent use.
+type Appender interface {
+	Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error)
+}
+
+// Options configure an import.
+type Options struct {
+	// Stream is the stream of every line. If it is empty, each line names its own.
+	Stream string
+	// Type is the type of lines without one.
+	Type   string
+	Format Format
+	Fields Fields
+	// Delimiter separates the columns of FormatCSV; 0 is a comma. Its cells are strings, except in NumberColumns.
+	Delimiter     rune
+	NumberColumns []string
+	// ExpectedVersion is that of Stream before the import. Without Stream it must be api.AnyVersion.
+	ExpectedVersion api.Version
+	// Overlap applies to a file that starts with all lines of an earlier import.
+	Overlap Overlap
+	// OnProgress, if set, is called after each append.
+	OnProgress func(Summary)
+}
+
+// Summary counts the events of an import.
+type Summary struct {
+	AppendedCount  int `json:"appended"`
+	DuplicateCount int `json:"duplicates"`
+	// ExpiredCount counts the lines that were skipped after api.CodeEventIDExpired.
+	ExpiredCount int `json:"expired,omitempty"`
+	// FirstExpiredLine and LastExpiredLine bound their line numbers.
+	FirstExpiredLine int `json:"first_expired_line,omitempty"`
+	LastExpiredLine  int `json:"last_expired_line,omitempty"`
+	// TotalCount is 0 for an input that can be read only once.
+	TotalCount int `json:"-"`
+}
+
+func (s Summary) String() string {
+	text := fmt.Sprintf("%d events appended, %d already stored", s.AppendedCount, s.DuplicateCount)
+	if s.ExpiredCount > 0 {
+		text += fmt.Sprintf(", %d skipped in lines %d to %d (retention has deleted events that may have their IDs)", s.ExpiredCount, s.FirstExpiredLine, s.LastExpiredLine)
+	}
+	if remainingCount := s.TotalCount - s.AppendedCount - s.DuplicateCount - s.ExpiredCount; remainingCount > 0 {
+		text += fmt.Sprintf(", %d remaining", remainingCount)
+	}
+	return text
+}
+
+// Import appends the lines of input, keeping their order within each stream.
+//
+// A seekable input is checked completely before anything is appended, and its
+// lines without an ID get one from a digest of all its events and their index.
+// A shorter digest, of the line or of the lines so far, would drop real events
+// of another file that starts alike. So lines from a pipe must have IDs.
+// With OverlapSkip, the lines of an earlier import keep the IDs that it gave them.
+func Import(ctx context.Context, store Appender, input io.Reader, options Options) (Summary, error) {
+	codec, found := formatCodecs[cmp.Or(options.Format, FormatEvents)]
+	if !found {
+		return Summary{}, newInputError("--format %.80q must be one of %q", options.Format, slices.Sorted(maps.Keys(formatCodecs)))
+	}
+	if options.Format != FormatCSV && (options.Delimiter != 0 || len(options.NumberColumns) > 0) {
+		return Summary{}, newInputError("--delimiter and --number-column need --format csv")
+	}
+	if (options.Stream == "" || options.Fields.Stream != "") && options.ExpectedVersion != api.AnyVersion {
+		return Summary{}, api.Errorf(api.CodeInvalidArgument, "an expected version needs one stream for all lines")
+	}
+	if !slices.Contains([]Overlap{"", OverlapSkip, OverlapAppend}, options.Overlap) {
+		return Summary{}, api.Errorf(api.CodeInvalidArgument, "--overlap %.80q must be %s or %s", options.Overlap, OverlapSkip, OverlapAppend)
+	}
+	source := &source{input: input, codec: codec, options: options}
+	totalCount, err := source.checkIfSeekable(ctx, store)
+	if err != nil {
+		return Summary{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	batches, readError := make(chan []record), make(chan error, 1)
+	go func() { readError <- source.sendBatches(ctx, batches) }()
+	sink := &sink{store: store, options: options, summary: Summary{TotalCount: totalCount}}
+	err = runBatches(ctx, batches, readError, sink.appendBatch)
+	return sink.summary, err
+}
+
+type sink struct {
+	store Appender
+	// mutex guards summary and the calls of OnProgress. ExpectedVersion changes only with one stream, whose batches never overlap.
+	mutex   sync.Mutex
+	options Options
+	summary Summary
+}
+
+func (s *sink) appendBatch(ctx context.Context, batch []record) error {
+	for _, records := range groupRecords(batch, extractRealm) {
+		if err := s.appendRecords(ctx, records); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendRecords appends records of one realm atomically. The store refuses an
+// append that is partly stored, as where an earlier import stopped, so a conflict
+// is bisected until each part is new, a duplicate or one conflicting line.
+func (s *sink) appendRecords(ctx context.Context, records []record) error {
+	appends := s.buildAppends(records)
+	results, err := s.store.Append(ctx, appends...)
+	if api.CodeOf(err) == api.CodeEventIDConflict && len(records) > 1 {
+		if err := s.appendRecords(ctx, records[:len(records)/2]); err != nil {
+			return err
+		}
+		return s.appendRecords(ctx, records[len(records)/2:])
+	}
+	if api.CodeOf(err) == api.CodeEventIDExpired {
+		return s.appendUnexpired(ctx, records, err)
+	}
+	if err != nil {
+		return fmt.Errorf("stopped at line %d: %w", records[0].lineNumber, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, result := range results {
+		if result.Duplicate {
+			s.summary.DuplicateCount += len(appends[index].Events)
+		} else {
+			s.summary.AppendedCount += len(appends[index].Events)
+		}
+		if s.options.ExpectedVersion >= api.NoStream {
+			s.options.ExpectedVersion = max(s.options.ExpectedVersion, result.LastVersion)
+		}
+	}
+	s.reportProgress()
+	return nil
+}
+
+// reportProgress requires mutex.
+func (s *sink) reportProgress() {
+	if s.options.OnProgress != nil {
+		s.options.OnProgress(s.summary)
+	}
+}
+
+func (s *sink) buildAppends(records []record) []api.StreamAppend {
+	var appends []api.StreamAppend
+	for _, group := range groupRecords(records, func(stream string) string { return stream }) {
+		events := make([]api.NewEvent, len(group))
+		for index := range group {
+			events[index] = group[index].event
+		}
+		appends = append(appends, api.StreamAppend{Stream: group[0].stream, ExpectedVersion: s.options.ExpectedVersion, Events: events})
+	}
+	return appends
+}
+
+func extractRealm(stream string) string {
+	realm, _ := api.SplitStream(stream)
+	return realm
+}
+
+// groupRecords keeps the order within each group, and orders groups by their first record.
+func groupRecords(records []record, extractKey func(stream string) string) [][]record {
+	var groups [][]record
+	indexes := map[string]int{}
+	for _, record := range records {
+		key := extractKey(record.stream)
+		index, found := indexes[key]
+		if !found {
+			index, indexes[key], groups = len(groups), len(groups), append(groups, nil)
+		}
+		groups[index] = append(groups[index], record)
+	}
+	return groups
+}

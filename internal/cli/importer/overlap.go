@@ -1,0 +1,148 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+const (
+	// maxProbeEvents keeps a probe within the size of a batch.
+	maxProbeEvents    = 5_000
+	impossibleVersion = 1 << 52
+)
+
+// Overlap says what the first lines of a file are if they equal a whole file that
+// was imported earlier. Without IDs, their content does not determine that.
+type Overlap string
+
+// Values of Overlap. The empty value refuses such a file.
+const (
+	// OverlapSkip treats them as the stored events, because the file has grown.
+	OverlapSkip Overlap = "skip"
+	// OverlapAppend treats them as new events, because it is another file.
+	OverlapAppend Overlap = "append"
+)
+
+// filePrefix is the part of a file that ends with one line.
+type filePrefix struct {
+	lineNumber, eventIndex int
+	stream                 string
+	hasDerivedID           bool
+	// idPrefix starts the derived IDs of a file that ends there.
+	idPrefix string
+}
+
+// overlapSearch finds the prefixes of a file that were imported as whole files.
+//
+// The anchor of an import is its first line with a newly derived ID, and is stored before
+// any later line. So a prefix was imported if the anchor is stored under that
+// prefix's ID. The search then continues with the anchor of the remaining lines.
+type overlapSearch struct {
+	store               Appender
+	firstAnchor, anchor *filePrefix
+	unexamined          []filePrefix
+	imported            []filePrefix
+	wholeFile           filePrefix
+}
+
+// addPrefix must be called for each line in order, from the first one without an ID.
+func (o *overlapSearch) addPrefix(ctx context.Context, prefix filePrefix) error {
+	o.wholeFile, o.unexamined = prefix, append(o.unexamined, prefix)
+	if len(o.unexamined) < maxProbeEvents {
+		return nil
+	}
+	return o.examinePrefixes(ctx)
+}
+
+func (o *overlapSearch) examinePrefixes(ctx context.Context) error {
+	candidates := o.unexamined
+	o.unexamined = o.unexamined[:0]
+	for ; len(candidates) > 0; candidates = candidates[1:] {
+		if o.anchor == nil && !candidates[0].hasDerivedID {
+			continue
+		}
+		o.anchor = cmp.Or(o.anchor, new(candidates[0]))
+		o.firstAnchor = cmp.Or(o.firstAnchor, o.anchor)
+		index, err := o.findFirstImported(ctx, candidates)
+		if index < 0 || err != nil {
+			return err
+		}
+		o.imported, o.anchor, candidates = append(o.imported, candidates[index]), nil, candidates[index:]
+	}
+	return nil
+}
+
+// findFirstImported returns an index in candidates, or -1.
+func (o *overlapSearch) findFirstImported(ctx context.Context, candidates []filePrefix) (int, error) {
+	if isStored, err := o.probeAnchor(ctx, o.anchor, candidates...); !isStored {
+		return -1, err
+	}
+	first, end := 0, len(candidates)
+	for end-first > 1 {
+		middle := (first + end) / 2
+		switch isStored, err := o.probeAnchor(ctx, o.anchor, candidates[first:middle]...); {
+		case err != nil:
+			return -1, err
+		case isStored:
+			end = middle
+		default:
+			first = middle
+		}
+	}
+	return first, nil
+}
+
+// probeAnchor reports whether anchor is stored under the ID of any of candidates.
+func (o *overlapSearch) probeAnchor(ctx context.Context, anchor *filePrefix, candidates ...filePrefix) (isStored bool, _ error) {
+	ids := make([]string, len(candidates))
+	for index, candidate := range candidates {
+		ids[index] = candidate.idPrefix + strconv.Itoa(anchor.eventIndex)
+	}
+	code, err := probeIDs(ctx, o.store, anchor.stream, ids...)
+	if err != nil {
+		return false, fmt.Errorf("stopped at line %d: %w", anchor.lineNumber, err)
+	}
+	return code != api.CodeWrongExpectedVersion && code != api.CodeStreamSealed, nil
+}
+
+// probeIDs returns the code, which is empty for a duplicate, with which the store answers ids in stream. The store checks IDs
+// before the expected version, so an append with an impossible version tells that, writes nothing and needs no read grant.
+func probeIDs(ctx context.Context, store Appender, stream string, ids ...string) (api.Code, error) {
+	probe := api.StreamAppend{Stream: stream, ExpectedVersion: impossibleVersion, Events: make([]api.NewEvent, len(ids))}
+	for index, id := range ids {
+		probe.Events[index] = api.NewEvent{ID: id, Type: "ImportProbe"}
+	}
+	_, err := store.Append(ctx, probe)
+	code := api.CodeOf(err)
+	if slices.Contains([]api.Code{api.CodeEventIDConflict, api.CodeEventIDExpired, api.CodeWrongExpectedVersion, api.CodeStreamSealed}, code) {
+		err = nil
+	}
+	return code, err
+}
+
+// selectParts returns the prefixes that supply derived IDs, shortest first. The last is the whole file.
+func (o *overlapSearch) selectParts(ctx context.Context, overlap Overlap) ([]filePrefix, error) {
+	if err := o.examinePrefixes(ctx); err != nil {
+		return nil, err
+	}
+	onePart, parts := []filePrefix{o.wholeFile}, slices.Compact(append(slices.Clone(o.imported), o.wholeFile))
+	if len(parts) == 1 {
+		return onePart, nil
+	}
+	// A repeated import keeps the decision of the first one.
+	switch wasOnePart, err := o.probeAnchor(ctx, o.firstAnchor, o.wholeFile); {
+	case err != nil || wasOnePart:
+		return onePart, err
+	case overlap == OverlapSkip || slices.Contains(o.imported, o.wholeFile):
+		return parts, nil
+	case overlap == OverlapAppend:
+		return onePart, nil
+	}
+	return nil, api.Errorf(api.CodeFailedPrecondition, "lines 1 to %d equal a file that was imported earlier, and lack IDs; "+
+		"pass --overlap %s if that file has grown, or --overlap %s if they are new events", parts[len(parts)-2].lineNumber, OverlapSkip, OverlapAppend)
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// describeRestore returns the restored position, and a line for each mirror that the operator should know about.
+func describeRestore(incarnation api.Incarnation) string {
+	position := fmt.Sprint(incarnation.ParentPosition)
+	if !incarnation.ParentTime.IsZero() {
+		position += " (" + incarnation.ParentTime.Format(time.RFC3339) + ")"
+	}
+	lines := []string{fmt.Sprintf("realm %s to position %s; %s", incarnation.Realm, position, restoreWarning)}
+	if incarnation.UsesArchive {
+		lines = append(lines, "the mirrors and the merged order come from the latest restore point in the archive; sites resend later events")
+	}
+	var unanswered []string
+	for _, found := range incarnation.Copies {
+		switch found.State {
+		case api.CopyUsed:
+			lines = append(lines, fmt.Sprintf("events up to position %d come from %s, which has the longest copy", found.Position, found.Realm))
+		case api.CopyFiltered, api.CopyConflicting:
+			lines = append(lines, fmt.Sprintf("%s has a %s copy up to position %d, which cannot be used; `realmlog fork resolve %s` there keeps its events",
+				found.Realm, found.State, found.Position, incarnation.Realm))
+		case api.CopyUnavailable:
+			lines = append(lines, fmt.Sprintf("%[1]s has events up to position %[2]d but does not send them (%[3]s); the restore fails without --ignore-copies %[1]s",
+				found.Realm, found.Position, found.Detail))
+		case api.CopyNoAnswer:
+			unanswered = append(unanswered, found.Realm)
+		case api.CopyNotLonger:
+		}
+	}
+	if len(unanswered) > 0 {
+		lines = append(lines, "these realms have not answered, and report a fork if they have later events: "+strings.Join(unanswered, ", "))
+	}
+	return strings.Join(lines, "\n")
+}

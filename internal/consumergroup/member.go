@@ -1,0 +1,257 @@
+package consumergroup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/log/history"
+)
+
+// retryInterval separates attempts after a transient error, and the reads of the state while shards move.
+const retryInterval = 100 * time.Millisecond
+
+var errClosed = errors.New("the group member is closed")
+
+// Options configures a Member.
+type Options struct {
+	api.GroupSettings
+	// MemberName starts the member's ID, and need not be unique. The default is the host name.
+	MemberName string
+	// History permits the creation of the group in a restored realm, which may have lost all its records. It must
+	// be the new history, or api.CurrentHistory for a name that has never been used. An existing group ignores it.
+	History api.HistoryID
+	// Wait continues with live events. Without it, ReadPages ends once the member has its share of the shards and has read them to the head.
+	Wait bool
+	// Limit and ReuseBuffers are as in api.ReadEventsRequest.
+	Limit        int
+	ReuseBuffers bool
+	// LoadTokens, unless it is nil, returns the Page.Tokens that the application has stored with its results. They replace
+	// the group's saved tokens whenever the member starts to read. A shard without an entry starts at the beginning.
+	LoadTokens func(ctx context.Context, shardIndexes []int) (map[int]api.Token, error)
+}
+
+// Page has consecutive events of the shards of one member, in the merged order. It is never empty.
+type Page struct {
+	Events []api.Event
+	// StartsAssignment is true for the first page since the member's shards may have changed. Others may then have processed its streams.
+	StartsAssignment bool
+	token            api.Token
+	reader           *reader
+}
+
+// Tokens returns, by shard index, the tokens that resume the member's shards after the page.
+func (p Page) Tokens() map[int]api.Token {
+	tokens, reached := map[int]api.Token{}, decodeToken(p.token)
+	for _, index := range p.reader.indexes {
+		start := p.reader.starts[index]
+		tokens[index] = advanceToken(start.token, reached, start.origins)
+	}
+	return tokens
+}
+
+// Member is one member of a consumer group. A goroutine saves its progress, renews its lease and joins again after an eviction.
+type Member struct {
+	id      string
+	store   api.Store
+	options Options
+	// group belongs to the goroutine of reportContinuously, and then to Close.
+	group *group
+	// lifetime is canceled by Close, or with the error that ends the membership.
+	lifetime       context.Context
+	cancelLifetime context.CancelCauseFunc
+	reporter       sync.WaitGroup
+	reportNeeded   chan struct{}
+	// changed reports a change of session or leaseExpiry.
+	changed notify.Broadcaster
+
+	mutex       sync.Mutex
+	session     *session
+	leaseExpiry time.Time
+}
+
+// session is the time in which the shards of a member do not change. Member.mutex guards the fields from isStarted on.
+type session struct {
+	state state
+	// ctx is canceled under Member.mutex. The session then delivers no further page.
+	ctx  context.Context
+	stop context.CancelFunc
+
+	isStarted, isAwaitingLease bool
+	tracker                    history.Tracker
+	// loadedTokens is the result of Options.LoadTokens until the group has it.
+	loadedTokens map[int]api.Token
+	// lastToken is that of the last page, whose predecessors have skipCount skipped events.
+	lastToken                 api.Token
+	skipCount, savedSkipCount int
+	delivered, saved          api.Cursor
+	// acknowledged has only Cursor, History and Position.
+	acknowledged api.Event
+}
+
+func (s *session) isAcknowledged() bool { return s.acknowledged.Cursor == s.delivered }
+
+// Join adds a member to the group name, which it creates if necessary. The caller must Close it.
+func Join(ctx context.Context, store api.Store, name string, options Options) (*Member, error) {
+	hostName, _ := os.Hostname() // An empty name has a default.
+	joined, id, err := joinGroup(ctx, store, name, cmp.Or(options.MemberName, hostName), options.GroupSettings, options.History)
+	if err != nil {
+		return nil, err
+	}
+	options.GroupSettings = *joined.state.settings
+	m := &Member{id: id, store: store, options: options, group: joined, reportNeeded: make(chan struct{}, 1)}
+	m.lifetime, m.cancelLifetime = context.WithCancelCause(context.WithoutCancel(ctx))
+	m.startSession()
+	m.reporter.Go(m.reportContinuously)
+	return m, nil
+}
+
+// ID returns the member's ID in the group's status.
+func (m *Member) ID() string { return m.id }
+
+// ReadPages yields the events of the member's shards, in order per stream. With Wait it retries transient errors. Shards move only
+// when every delivered event is acknowledged, so an acknowledgement must not wait for a further page.
+func (m *Member) ReadPages(ctx context.Context) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		defer context.AfterFunc(m.lifetime, func() { cancel(context.Cause(m.lifetime)) })()
+		for current := (*session)(nil); m.changed.WaitUntil(ctx, func() bool { return m.takeSession(&current) }) == nil; {
+			isFinished, err := m.deliverSession(ctx, current, yield)
+			isInterrupted := current.ctx.Err() != nil || ctx.Err() != nil
+			m.updateSession(current.stop)
+			if isFinished {
+				return
+			}
+			if err != nil && !isInterrupted && !m.shouldRetry(err) {
+				yield(Page{}, err)
+				return
+			}
+			if !isInterrupted {
+				_ = notify.Sleep(ctx, retryInterval)
+			}
+			if ctx.Err() != nil {
+				break
+			}
+		}
+		yield(Page{}, context.Cause(ctx))
+	}
+}
+
+func (m *Member) takeSession(taken **session) (isNew bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	*taken, isNew = m.session, !m.session.isStarted
+	m.session.isStarted = true
+	return isNew
+}
+
+// updateSession calls change under the mutex, and requests a report once a stopped session is drained.
+func (m *Member) updateSession(change func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	change()
+	if m.session.ctx.Err() != nil && m.session.isAcknowledged() {
+		notify.Signal(m.reportNeeded)
+	}
+}
+
+func (m *Member) openReader(ctx context.Context, current *session) (*reader, error) {
+	start, indexes := current.state.clone(), current.state.listShards(m.id)
+	if m.options.LoadTokens != nil {
+		tokens, err := m.options.LoadTokens(ctx, slices.Clone(indexes))
+		for _, index := range indexes {
+			_, decodeErr := history.DecodeToken(tokens[index])
+			err, start.shards[index].Token = cmp.Or(err, decodeErr), tokens[index]
+		}
+		if err != nil {
+			return nil, err
+		}
+		m.updateSession(func() { current.loadedTokens = maps.Clone(tokens) })
+	}
+	opened := newReader(&start, indexes)
+	opened.request.Wait, opened.request.Limit, opened.request.ReuseBuffers = m.options.Wait, m.options.Limit, m.options.ReuseBuffers
+	m.updateSession(func() { current.tracker.Token = decodeToken(opened.request.Token) })
+	return opened, opened.checkStarts(ctx, m.store)
+}
+
+// deliverSession reports whether ReadPages has to end without an error.
+func (m *Member) deliverSession(ctx context.Context, current *session, yield func(Page, error) bool) (isFinished bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
+	opened, err := m.openReader(ctx, current)
+	if err != nil {
+		return false, err
+	}
+	if len(opened.indexes) > 0 {
+		var eventCount uint64
+		for page, err := range api.ReplayPages(ctx, m.store, opened.request) {
+			if err != nil {
+				return false, err
+			}
+			opened.selectEvents(&page)
+			if err := m.changed.WaitUntil(ctx, func() bool { return m.admitPage(current, &page, opened.skipCount) }); err != nil {
+				return false, err
+			}
+			if len(page.Events) > 0 && !yield(Page{page.Events, eventCount == 0, page.Token, opened}, nil) {
+				return true, nil
+			}
+			eventCount += uint64(len(page.Events))
+		}
+	}
+	if !m.options.Wait && !current.state.mayGainShards(m.id) {
+		return current.ctx.Err() == nil, nil
+	}
+	<-ctx.Done()
+	return false, nil
+}
+
+// admitPage records the delivery of page, unless the session has stopped or the lease must be renewed first.
+func (m *Member) admitPage(current *session, page *api.EventPage, skipCount int) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if current.ctx.Err() != nil {
+		return false
+	}
+	if len(page.Events) > 0 {
+		// The monotonic clock does not count a suspension of the host.
+		now := time.Now()
+		current.isAwaitingLease = !now.Before(m.leaseExpiry) || !now.Round(0).Before(m.leaseExpiry)
+		if current.isAwaitingLease {
+			notify.Signal(m.reportNeeded)
+			return false
+		}
+		current.tracker.AddPage(page)
+		current.delivered = page.Events[len(page.Events)-1].Cursor
+	}
+	current.lastToken, current.skipCount = page.Token, skipCount
+	return true
+}
+
+// Acknowledge records that event, and every event that the member received before it, has been processed.
+// Calls must be in the order of delivery, from any goroutine. It does not wait for the save.
+func (m *Member) Acknowledge(event api.Event) {
+	m.updateSession(func() {
+		if current := m.session; current.acknowledged.Cursor < event.Cursor && event.Cursor <= current.delivered {
+			current.acknowledged = api.Event{Cursor: event.Cursor, History: event.History, Position: event.Position}
+		}
+	})
+}
+
+// Close saves the acknowledged progress and leaves the group. Other members get the unacknowledged events.
+func (m *Member) Close() error {
+	m.cancelLifetime(errClosed)
+	m.reporter.Wait()
+	last, _ := m.buildReport()
+	last.isLeaving = true
+	return m.group.submitReport(context.WithoutCancel(m.lifetime), last)
+}

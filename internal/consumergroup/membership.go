@@ -1,0 +1,148 @@
+package consumergroup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
+)
+
+// memberHistorySeparator precedes the end of a member ID, which is the history in which that member joined.
+const memberHistorySeparator = "."
+
+// parseMemberHistory returns 0 unless id is one that joinGroup has returned.
+func parseMemberHistory(id string) (joinedIn api.HistoryID) {
+	if joinedIn.UnmarshalText([]byte(id[strings.LastIndex(id, memberHistorySeparator)+1:])) != nil || !history.IsSpecific(joinedIn) {
+		return 0
+	}
+	return joinedIn
+}
+
+// joinGroup creates the group unless it exists, and adds a member whose ID starts with memberName. The parameter confirmed is Options.History.
+func joinGroup(ctx context.Context, store api.Store, name, memberName string, settings api.GroupSettings, confirmed api.HistoryID) (_ *group, id string, _ error) {
+	const randomCharacters = 10
+	memberName = cmp.Or(memberName, "member")
+	if err := api.ValidateText("member name", memberName, api.MaxGroupNameBytes); err != nil {
+		return nil, "", err
+	}
+	g, err := openGroup(ctx, store, name, 0)
+	if err != nil {
+		return nil, "", err
+	}
+	// An invalid or denied filter must not become the permanent one of a new group.
+	if _, err := readStartToken(ctx, store, api.ReadEventsRequest{Filter: settings.Filter()}); err != nil {
+		return nil, "", err
+	}
+	id = memberName + "-" + strings.ToLower(rand.Text()[:randomCharacters]) + memberHistorySeparator + g.history.String()
+	return g, id, g.updateState(ctx, func(next *state) error {
+		if next.settings != nil {
+			return g.admitMember(next, id, settings)
+		}
+		created := completeSettings(settings, newDefaultSettings(len(g.listSelectedOrigins(settings.Filter()))))
+		if err := validateSettings(created); err != nil {
+			return err
+		}
+		if err := g.checkCreatable(ctx, confirmed); err != nil {
+			return err
+		}
+		created.ReadPrefixes = g.status.ReadPrefixes
+		next.replaceGroup(created)
+		next.addMember(id, g.readClock().Time)
+		return nil
+	})
+}
+
+// checkCreatable is checkUsable for a group that does not exist. One that was deleted in the latest history has lost no record.
+func (g *group) checkCreatable(ctx context.Context, confirmed api.HistoryID) error {
+	if g.lastRecord.History == g.history {
+		return nil
+	}
+	_, err := CheckLostSaves(ctx, g.store, g.streamName(), confirmed)
+	return err
+}
+
+// admitMember adds member id, which expects settings, to an existing group.
+func (g *group) admitMember(next *state, id string, settings api.GroupSettings) error {
+	if err := g.checkUsable(); err != nil || next.hasMember(id) {
+		return err
+	}
+	if err := cmp.Or(requireSameSettings(g.name, settings, next.settings), g.checkGrants(next.settings)); err != nil {
+		return err
+	}
+	now := g.readClock()
+	next.evictExpired(now)
+	if len(next.members) >= api.MaxGroupMembers {
+		return api.Errorf(api.CodeFailedPrecondition, "group %q has %d members, which is the limit", g.name, len(next.members))
+	}
+	next.addMember(id, now.Time)
+	return nil
+}
+
+// report is what a member tells its group.
+type report struct {
+	id       string
+	progress progress
+	// isDrained is true if the member has no unacknowledged event, and delivers none until it has seen the result.
+	isDrained bool
+	// needsLease is true if the member has events in progress or to deliver.
+	needsLease bool
+	isLeaving  bool
+}
+
+// submitReport applies the report of a member, which also evicts others. It changes nothing if that member has been evicted.
+func (g *group) submitReport(ctx context.Context, sent report) error {
+	return g.updateState(ctx, func(next *state) error {
+		if err := g.checkUsable(); err != nil || !next.hasMember(sent.id) {
+			return err
+		}
+		if err := g.checkGrants(next.settings); err != nil {
+			return err
+		}
+		hasAdvanced := next.saveProgress(sent.id, sent.progress)
+		if sent.isLeaving {
+			delete(next.members, sent.id)
+			return nil
+		}
+		if sent.isDrained {
+			next.releaseShards(sent.id)
+		}
+		now, own := g.readClock(), next.members[sent.id]
+		if hasAdvanced || own.isSuspected() || sent.needsLease && now.Sub(own.RenewedAt).Abs() >= next.renewalInterval() {
+			next.renewLease(sent.id, now.Time)
+		}
+		next.evictExpired(now)
+		return nil
+	})
+}
+
+// detectFailures suspects the inactive members if any of them has a pending event. Its cost does not grow with their count.
+func (g *group) detectFailures(ctx context.Context, self string) error {
+	inactive := g.state.listInactive(self, g.readClock())
+	indexes := g.state.listShards(inactive...)
+	if len(indexes) == 0 || time.Since(g.probedAt) < g.state.renewalInterval() {
+		return nil
+	}
+	if g.probe == nil || g.probe.version != g.state.version || len(g.probe.indexes) != len(indexes) {
+		g.probe = newReader(&g.state, indexes)
+	}
+	g.probedAt = time.Now()
+	// The caller's own renewals wait meanwhile. A probe that fails counts as a pending event, which costs a live member one renewal.
+	probing, cancel := context.WithTimeout(ctx, g.state.pollInterval())
+	defer cancel()
+	if pending, err := g.probe.findPending(probing, g.store); err == nil && isCaughtUp(&pending) {
+		return nil
+	}
+	g.probe = nil
+	return g.updateState(ctx, func(next *state) error {
+		if err := g.checkUsable(); err != nil {
+			return err
+		}
+		now := g.readClock()
+		next.suspectMembers(next.listInactive(self, now), now.Time)
+		return nil
+	})
+}

@@ -1,0 +1,166 @@
+package consumergroup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
+)
+
+// maxUnsavedSkips is the count of skipped events after which a member saves its tokens although it has
+// delivered nothing. It bounds what a probe reads. One save per that many events cannot sustain itself.
+const maxUnsavedSkips = 1000
+
+const maxSearchSkips = 10 * maxUnsavedSkips
+
+// probePageEvents is the page limit of a reader that only searches for the first pending event.
+const probePageEvents = 100
+
+// reader is one replay for several shards, so that a member fetches and decodes an event at most once.
+type reader struct {
+	// version is that of the state from which the reader was created.
+	version api.Version
+	indexes []int
+	// starts has an entry for each shard of the group, which is nil unless the reader has it.
+	starts []*shardStart
+	// request continues after the last page of selectEvents. It and skipCount are the only mutable fields.
+	request   api.ReadEventsRequest
+	skipCount int
+}
+
+type shardStart struct {
+	token history.Token
+	// origins is empty for api.ShardByStream.
+	origins []string
+}
+
+func newReader(s *state, indexes []int) *reader {
+	r := &reader{version: s.version, indexes: indexes, starts: make([]*shardStart, len(s.shards))}
+	r.request.Filter, r.request.Limit = s.settings.Filter(), probePageEvents
+	if s.isByOrigin() {
+		r.request.Filter.Origins = s.listOrigins(indexes...)
+	}
+	for _, index := range indexes {
+		r.starts[index] = &shardStart{decodeToken(s.shards[index].Token), s.listOrigins(index)}
+	}
+	if len(indexes) > 0 {
+		r.request.Token = r.encodeEarliestToken()
+	}
+	return r
+}
+
+// encodeEarliestToken returns a token that skips no event that any of the shards needs.
+func (r *reader) encodeEarliestToken() api.Token {
+	earliest := r.starts[r.indexes[0]].token
+	earliest.Points = slices.Clone(earliest.Points)
+	for _, index := range r.indexes {
+		start := r.starts[index]
+		earliest.Cursor = min(earliest.Cursor, start.token.Cursor)
+		if start.token.History != earliest.History || len(start.token.Points) < len(start.origins) {
+			earliest.Cursor = 0
+		}
+		for _, origin := range start.origins {
+			replacePoint(&earliest, start.token.FindPoint(origin))
+		}
+		for pointIndex, point := range earliest.Points {
+			if own := start.token.FindPoint(point.Realm); len(start.origins) == 0 && own.Position < point.Position {
+				earliest.Points[pointIndex] = own
+			}
+		}
+	}
+	return earliest.Encode()
+}
+
+// coversEvent reports whether the shard has processed event, whose cursor is of cursorHistory.
+func (s *shardStart) coversEvent(event *api.Event, cursorHistory api.HistoryID, point *history.Point) bool {
+	// In a filtered copy, a new event can have an earlier position.
+	return s.token.History == cursorHistory && event.Cursor <= s.token.Cursor || event.Position <= point.Position && point.Holder == 0
+}
+
+// selectEvents removes the events of page that the reader does not deliver, and advances the request.
+func (r *reader) selectEvents(page *api.EventPage) {
+	r.request.Advance(*page)
+	selectedCount, isByStream := 0, len(r.starts[r.indexes[0]].origins) == 0
+	var points [api.MaxGroupShards]history.Point
+	for run := range history.SplitRuns(page.Events) {
+		realm, _ := api.SplitStream(run[0].Stream)
+		for index := range run {
+			event := &run[index]
+			if isByStream {
+				shardIndex := xxh3.HashString(event.Stream) % uint64(len(r.starts))
+				start, point := r.starts[shardIndex], &points[shardIndex]
+				if start != nil && point.Realm != realm {
+					*point = start.token.FindPoint(realm)
+				}
+				if start == nil || start.coversEvent(event, page.History, point) {
+					continue
+				}
+			}
+			if IsProgressEvent(event) {
+				continue
+			}
+			if target := &page.Events[selectedCount]; target != event {
+				*target = *event
+			}
+			selectedCount++
+		}
+	}
+	r.skipCount += len(page.Events) - selectedCount
+	if len(page.Events) == 0 && !page.End {
+		r.skipCount += maxUnsavedSkips // The node has examined a whole page without a match.
+	}
+	page.Events = page.Events[:selectedCount]
+}
+
+// findPending returns the first page that has an event to deliver or, unless the request waits, the empty page at the head.
+// It gives up, with an empty page without End, after more skipped events than a member that keeps up leaves unsaved.
+func (r *reader) findPending(ctx context.Context, store api.Store) (api.EventPage, error) {
+	for maxSkipCount := r.skipCount + maxSearchSkips; len(r.indexes) > 0; {
+		page, err := store.ReadEvents(ctx, r.request)
+		if err != nil {
+			return api.EventPage{}, err
+		}
+		r.selectEvents(&page)
+		if len(page.Events) > 0 || page.End && !r.request.Wait || r.skipCount >= maxSkipCount {
+			return page, nil
+		}
+	}
+	return api.EventPage{End: true}, nil
+}
+
+// isCaughtUp reports whether a result of findPending shows that no event is pending.
+func isCaughtUp(found *api.EventPage) bool { return found.End && len(found.Events) == 0 }
+
+// checkStarts fails if a shard has processed a lost event. With api.ShardByStream the request has only the earliest points.
+func (r *reader) checkStarts(ctx context.Context, store api.Store) error {
+	checked := map[api.Token]bool{r.request.Token: true}
+	for _, index := range r.indexes {
+		start := r.starts[index]
+		if token := start.token.Encode(); !checked[token] && len(start.origins) == 0 {
+			checked[token] = true
+			if _, err := readStartToken(ctx, store, api.ReadEventsRequest{Filter: r.request.Filter, Token: token}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readStartToken checks the start of request and returns its token, which has the points of a start that is given by a cursor.
+func readStartToken(ctx context.Context, store api.Store, request api.ReadEventsRequest) (history.Token, error) {
+	request.Filter, request.Limit = excludeAllEvents(request.Filter), 1
+	page, err := store.ReadEvents(ctx, request)
+	token := decodeToken(page.Token)
+	token.Cursor = request.After
+	return token, err
+}
+
+// excludeAllEvents returns a filter with the origins of filter that matches nothing, because no event is older than 1970.
+func excludeAllEvents(filter api.Filter) api.Filter {
+	filter.Since, filter.Until = time.Time{}, time.Unix(-1, 0)
+	return filter
+}

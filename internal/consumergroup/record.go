@@ -1,0 +1,116 @@
+package consumergroup
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
+)
+
+const (
+	// CursorEventType is the type of the saves of a named consumer.
+	CursorEventType = "ConsumerCursorSaved"
+	recordEventType = "ConsumerGroupChanged"
+	// snapshotInterval divides the version of each record that must be a snapshot.
+	snapshotInterval = 32
+)
+
+// IsProgressEvent reports whether event is a save of any named consumer or group. Delivering one would cause another.
+func IsProgressEvent(event *api.Event) bool {
+	if event.Type != CursorEventType && event.Type != recordEventType {
+		return false
+	}
+	_, name := api.SplitStream(event.Stream)
+	return strings.HasPrefix(name, api.ConsumerStreamPrefix)
+}
+
+// record is the data of an event of a group's stream: the difference from the previous state, or from none.
+type record struct {
+	IsSnapshot bool               `json:"snapshot,omitzero"`
+	Settings   *api.GroupSettings `json:"settings,omitzero"`
+	Members    map[string]lease   `json:"members,omitempty"`
+	Removed    []string           `json:"removed,omitempty"`
+	Origins    map[string]int     `json:"origins,omitempty"`
+	Shards     []equalShards      `json:"shards,omitempty"`
+}
+
+// equalShards stores a value once. With api.ShardByStream, the shards of one member have the same token.
+type equalShards struct {
+	Indexes []int `json:"indexes"`
+	shard
+}
+
+// buildRecord returns the record that changes before into after.
+func buildRecord(before, after *state) record {
+	change := record{Members: subtractMap(after.members, before.members), Origins: subtractMap(after.origins, before.origins)}
+	for id := range before.members {
+		if !after.hasMember(id) {
+			change.Removed = append(change.Removed, id)
+		}
+	}
+	for index, item := range after.shards {
+		if index < len(before.shards) && before.shards[index] == item {
+			continue
+		}
+		if found := slices.IndexFunc(change.Shards, func(other equalShards) bool { return other.shard == item }); found >= 0 {
+			change.Shards[found].Indexes = append(change.Shards[found].Indexes, index)
+		} else {
+			change.Shards = append(change.Shards, equalShards{[]int{index}, item})
+		}
+	}
+	return change
+}
+
+func subtractMap[Value comparable](entries, known map[string]Value) map[string]Value {
+	changed := maps.Clone(entries)
+	maps.DeleteFunc(changed, func(key string, value Value) bool {
+		previous, isFound := known[key]
+		return isFound && previous == value
+	})
+	return changed
+}
+
+// encodeChange returns nil if after equals before.
+func encodeChange(before, after *state) ([]byte, error) {
+	change := buildRecord(before, after)
+	if before.settings == after.settings && len(change.Members)+len(change.Removed)+len(change.Origins)+len(change.Shards) == 0 {
+		return nil, nil
+	}
+	if before.settings != after.settings || (before.version+1)%snapshotInterval == 0 {
+		change = buildRecord(&state{}, after)
+		change.IsSnapshot, change.Settings = true, after.settings
+	}
+	return json.Marshal(change)
+}
+
+// applyEvent reports whether event is a valid next record. If not, s is undefined.
+func (s *state) applyEvent(event *api.Event) bool {
+	var change record
+	if event.Type != recordEventType || json.Unmarshal(event.Data, &change) != nil || change.Settings != nil && validateSettings(change.Settings) != nil {
+		return false
+	}
+	if change.IsSnapshot {
+		s.replaceGroup(change.Settings)
+	} else if s.settings == nil {
+		return false
+	}
+	s.version = event.Version
+	maps.Copy(s.members, change.Members)
+	maps.Copy(s.origins, change.Origins)
+	for _, id := range change.Removed {
+		delete(s.members, id)
+	}
+	isOutOfRange := func(index int) bool { return index < 0 || index >= len(s.shards) }
+	for _, changed := range change.Shards {
+		if _, err := history.DecodeToken(changed.Token); err != nil || slices.ContainsFunc(changed.Indexes, isOutOfRange) {
+			return false
+		}
+		for _, index := range changed.Indexes {
+			s.shards[index] = changed.shard
+		}
+	}
+	return !slices.ContainsFunc(slices.Collect(maps.Values(change.Origins)), isOutOfRange)
+}

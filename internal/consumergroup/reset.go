@@ -1,0 +1,94 @@
+package consumergroup
+
+import (
+	"context"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
+)
+
+// Reset moves the tokens of the group name to target, and returns the resulting status. Running
+// members continue from there, and their earlier progress is refused. With isDryRun it changes nothing.
+func Reset(ctx context.Context, store api.Store, name string, target api.GroupResetTarget, isDryRun bool) (api.GroupStatus, error) {
+	g, err := openExistingGroup(ctx, store, name)
+	if err != nil {
+		return api.GroupStatus{}, err
+	}
+	resetShards := func(next *state) error {
+		if err := g.checkExists(); err != nil {
+			return err
+		}
+		return g.resetShards(ctx, next, target)
+	}
+	result := g.state.clone()
+	if isDryRun {
+		err = resetShards(&result)
+	} else {
+		err = g.updateState(ctx, resetShards)
+		result = g.state
+	}
+	if err != nil {
+		return api.GroupStatus{}, err
+	}
+	return g.describeState(ctx, &result, nil)
+}
+
+func (g *group) resetShards(ctx context.Context, next *state, target api.GroupResetTarget) (err error) {
+	filter := next.settings.Filter()
+	next.assignOrigins(g.listSelectedOrigins(filter))
+	head, err := g.readHeadToken(ctx, filter)
+	rewound := map[api.Token]api.Token{"": ""}
+	for index := 0; err == nil && index < len(next.shards); index++ {
+		item := &next.shards[index]
+		item.Epoch = next.version + 1
+		switch target {
+		case api.ResetToStart:
+			item.Token = ""
+		case api.ResetToEnd:
+			if index < len(next.usedShards()) {
+				item.Token = advanceToken(history.Token{}, head, next.listOrigins(index))
+			}
+		case api.ResetToSaved:
+			if _, isKnown := rewound[item.Token]; !isKnown {
+				rewound[item.Token], err = g.rewindBeforeLost(ctx, decodeToken(item.Token), filter)
+			}
+			item.Token = rewound[item.Token]
+		default:
+			err = api.Errorf(api.CodeInvalidArgument, "target %.80q must be %s, %s or %s", target, api.ResetToStart, api.ResetToEnd, api.ResetToSaved)
+		}
+	}
+	return err
+}
+
+// rewindBeforeLost moves each point of token that is lost to the last position that the histories share.
+func (g *group) rewindBeforeLost(ctx context.Context, token history.Token, filter api.Filter) (api.Token, error) {
+	for {
+		_, err := readStartToken(ctx, g.store, api.ReadEventsRequest{Filter: filter, Token: token.Encode()})
+		if err == nil {
+			return token.Encode(), nil
+		}
+		lost := api.AsError(err, api.CodeInternal).Lost
+		if lost == nil || lost.First == 0 || lost.First > token.FindPoint(lost.Realm).Position {
+			return "", err
+		}
+		shared := history.Point{Realm: lost.Realm, History: api.CurrentHistory, Position: lost.First - 1}
+		if shared.Position > 0 {
+			// Without its holder, a point in a filtered copy would cover the earlier events that are exported late.
+			shared.Holder = token.FindPoint(lost.Realm).Holder
+		}
+		replacePoint(&token, shared)
+		token.Cursor = 0
+	}
+}
+
+// Delete removes the group name with its settings and tokens. Running members get api.CodeNotFound.
+func Delete(ctx context.Context, store api.Store, name string) error {
+	g, err := openExistingGroup(ctx, store, name)
+	if err != nil {
+		return err
+	}
+	return g.updateState(ctx, func(next *state) error {
+		next.replaceGroup(nil)
+		return nil
+	})
+}

@@ -1,0 +1,52 @@
+package consumergroup
+
+import (
+	"cmp"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// minOriginCount is the count of origins from which api.ShardByOrigin is the default. With
+// fewer, 8 members would not get two origins each. See journal/consumer-groups.md.
+const minOriginCount = 16
+
+func newDefaultSettings(originCount int) *api.GroupSettings {
+	defaults := &api.GroupSettings{ShardBy: api.ShardByStream, ShardCount: api.DefaultGroupShards, LeaseTimeout: api.Duration(api.DefaultGroupLease)}
+	if originCount >= minOriginCount {
+		defaults.ShardBy = api.ShardByOrigin
+	}
+	return defaults
+}
+
+// completeSettings sorts the lists of given, and takes its zero fields other than the filter from defaults.
+func completeSettings(given api.GroupSettings, defaults *api.GroupSettings) *api.GroupSettings {
+	given.Origins, given.Types = slices.Compact(slices.Sorted(slices.Values(given.Origins))), slices.Compact(slices.Sorted(slices.Values(given.Types)))
+	given.ShardBy, given.ShardCount = cmp.Or(given.ShardBy, defaults.ShardBy), cmp.Or(given.ShardCount, defaults.ShardCount)
+	given.LeaseTimeout = cmp.Or(given.LeaseTimeout, defaults.LeaseTimeout)
+	return &given
+}
+
+func validateSettings(settings *api.GroupSettings) error {
+	switch timeout := time.Duration(settings.LeaseTimeout); {
+	case settings.ShardBy != api.ShardByOrigin && settings.ShardBy != api.ShardByStream:
+		return api.Errorf(api.CodeInvalidArgument, "shard key %.80q must be %s or %s", settings.ShardBy, api.ShardByOrigin, api.ShardByStream)
+	case settings.ShardCount < 1 || settings.ShardCount > api.MaxGroupShards:
+		return api.Errorf(api.CodeInvalidArgument, "shard count %d must be from 1 to %d", settings.ShardCount, api.MaxGroupShards)
+	case timeout < api.MinGroupLease || timeout > api.MaxGroupLease:
+		return api.Errorf(api.CodeInvalidArgument, "lease timeout %v must be from %v to %v", timeout, api.MinGroupLease, api.MaxGroupLease)
+	}
+	return nil
+}
+
+func requireSameSettings(name string, given api.GroupSettings, stored *api.GroupSettings) error {
+	given.Since, given.ReadPrefixes = stored.Since, stored.ReadPrefixes
+	if reflect.DeepEqual(completeSettings(given, stored), stored) {
+		return nil
+	}
+	encoded, _ := json.Marshal(stored) // It has been decoded from JSON.
+	return api.Errorf(api.CodeFailedPrecondition, "group %q has the settings %s; give the same, or use another name", name, encoded)
+}

@@ -1,0 +1,25 @@
+package event
+
+import (
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+const deletedMessagePrefix = "retention has deleted the events"
+
+// NewDeletedError reports that the uplink has not supplied the events of realm up to floor. With isTransient, a retry may get them.
+func NewDeletedError(realm string, floor api.Position, cause error, isTransient bool) error {
+	code, advice := api.CodeEventsDeleted, "repeat the read at headquarters"
+	if isTransient {
+		code, advice = api.CodeUnavailable, "retry"
+	}
+	return api.Errorf(code, deletedMessagePrefix+" of realm %q that this read needs; the first local position is %d; %s, because the uplink has not supplied them: %v",
+		realm, floor+1, advice, cause)
+}
+
+// IsDeleted reports whether a read has failed because it needs deleted events, whether or not a retry may get them.
+func IsDeleted(err error) bool {
+	code := api.CodeOf(err)
+	return code == api.CodeEventsDeleted || code == api.CodeUnavailable && strings.HasPrefix(api.AsError(err, code).Message, deletedMessagePrefix)
+}

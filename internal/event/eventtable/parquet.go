@@ -1,0 +1,54 @@
+package eventtable
+
+import (
+	"io"
+	"slices"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/zstd"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// maxRowGroupBytes bounds the uncompressed size of the events that the writer holds in memory.
+const maxRowGroupBytes = 64 << 20
+
+type parquetWriter struct {
+	file          *parquet.GenericWriter[row]
+	converter     rowConverter
+	rows          []row
+	rowGroupBytes int
+}
+
+// NewParquetWriter returns the Writer of a Parquet file with zstd compression.
+func NewParquetWriter(output io.Writer) Writer {
+	options := []parquet.WriterOption{parquet.Compression(&zstd.Codec{Level: zstd.SpeedFastest})}
+	// Bounds would copy whole payloads into the footer.
+	for _, column := range []string{"data", "data_base64", "metadata", "metadata_base64"} {
+		options = append(options, parquet.SkipPageBounds(column))
+	}
+	return &parquetWriter{file: parquet.NewGenericWriter[row](output, options...)}
+}
+
+func (w *parquetWriter) WriteEvents(events []api.Event) error {
+	w.rows = slices.Grow(w.rows[:0], len(events))[:len(events)]
+	for index := range events {
+		w.converter.convertEvent(&w.rows[index], &events[index])
+	}
+	if _, err := w.file.Write(w.rows); err != nil {
+		return err
+	}
+	w.rowGroupBytes += EstimateBytes(events)
+	if w.rowGroupBytes < maxRowGroupBytes {
+		return nil
+	}
+	w.rowGroupBytes = 0
+	return w.file.Flush()
+}
+
+func (w *parquetWriter) Finish(failure error) error {
+	if failure != nil {
+		return failure
+	}
+	return w.file.Close()
+}

@@ -1,0 +1,122 @@
+package export
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+// Names of streams within a realm, or their prefixes. See the package comment.
+const (
+	realmName       = "/$realm"
+	policyName      = "/$exports"
+	selectionsName  = "/$exports/"
+	grantsName      = "/$grants/"
+	reservedName    = "/$reserved"
+	subscribersName = "/$subscribers/"
+)
+
+// hiddenTimePrecision is the resolution of a placeholder's commit time. Copies depend on it, so it can never change.
+const hiddenTimePrecision = 250 * time.Millisecond
+
+// Log is the log of a realm, or a copy of it. Its methods are safe for concurrent use.
+// They cache what they read, so a limit must be a committed position.
+type Log struct {
+	realm  string
+	events *indexedlog.Log
+
+	policy   atomic.Pointer[Policy]
+	catalog  atomic.Pointer[catalog]
+	coverage atomic.Pointer[Coverage]
+	// runsMutex guards runs, which all transfers of the log share.
+	runsMutex sync.Mutex
+	runs      map[string]run
+}
+
+// NewLog returns the Log for events, which has events of realm.
+func NewLog(realm string, events *indexedlog.Log) *Log {
+	return &Log{realm: realm, events: events, runs: map[string]run{}}
+}
+
+// IsFiltered reports whether the log lacks an event up to position limit.
+func (l *Log) IsFiltered(limit api.Position) (bool, error) {
+	return l.hasStream(event.PlaceholderStream, limit)
+}
+
+func (l *Log) newReader(limit api.Position) model.Reader {
+	return func(request api.ReadStreamRequest) (api.StreamPage, error) {
+		return l.events.ReadStream(request, limit)
+	}
+}
+
+func (l *Log) hasStream(stream string, limit api.Position) (bool, error) {
+	head, err := l.events.Head(stream, limit)
+	return err == nil && head.Version != api.NoStream, err
+}
+
+func (l *Log) readEvent(position api.Position, columns eventlog.Columns) (api.Event, error) {
+	block, err := l.events.ReadBlock(position, columns)
+	if err != nil {
+		return api.Event{}, err
+	}
+	return block.Event(int(position - block.First())), nil
+}
+
+// visitPrefix calls visit for the events in bounds whose stream has prefix, which must select only streams that retention keeps.
+func (l *Log) visitPrefix(prefix string, bounds eventlog.Range, visit func(api.Event) error) error {
+	kept, floor, err := l.events.ReadKeptEvents(prefix, bounds)
+	for index := 0; err == nil && index < len(kept); index++ {
+		err = visit(kept[index])
+	}
+	if err != nil {
+		return err
+	}
+	bounds.First = max(bounds.First, floor+1)
+	for bounds.First <= bounds.Last {
+		page, err := l.events.ReadRange(indexedlog.RangeRequest{First: bounds.First, Last: bounds.Last, Filter: api.Filter{StreamPrefix: prefix}})
+		if err != nil {
+			return err
+		}
+		for _, stored := range page.Events {
+			if err := visit(stored); err != nil {
+				return err
+			}
+		}
+		if page.Done {
+			break
+		}
+		bounds.First = page.Next
+	}
+	return nil
+}
+
+// readRecord decodes the given version of stream, which must exist at limit, and returns its position.
+func (l *Log) readRecord(stream string, version api.Version, limit api.Position, record any) (api.Position, error) {
+	stored, _, err := l.newReader(limit).ReadEvent(stream, version)
+	if err != nil {
+		return 0, err
+	}
+	return stored.Position, decodeRecord(stored, record)
+}
+
+func decodeRecord(stored api.Event, record any) error {
+	if err := json.Unmarshal(stored.Data, record); err != nil {
+		return fmt.Errorf("%w: event %d of stream %q: %w", bincodec.ErrMalformed, stored.Version, stored.Stream, err)
+	}
+	return nil
+}
+
+// overlaps reports whether a stream can start with both prefixes.
+func overlaps(first, second string) bool {
+	return strings.HasPrefix(first, second) || strings.HasPrefix(second, first)
+}

@@ -1,0 +1,133 @@
+package export
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// subscriber is REALM/ID.
+type subscriber string
+
+func (s subscriber) realm() string {
+	realm, _ := api.SplitStream(string(s))
+	return realm
+}
+
+// selection is the data of an event of ORIGIN/$exports/REALM/ID. It selects the streams of
+// its scope, those of the subscriber's earlier grants, and the outputs of the partitions among them.
+//
+// A grant is a stream of its own, so the index answers whether it exists and no memory grows with their count.
+// A sealed grant was made for a stream that the subscriber had already.
+type selection struct {
+	scope
+	// UntimedEnd, in a first selection, is the end of the log when a subscriber without a copy asked for it.
+	// The placeholders up to there have the time of the previous row, so the sender need not read their events.
+	UntimedEnd api.Position `json:"untimed_end,omitempty"`
+	// VerbatimEnd, in a first selection, is how much of the log a legacy realm had received.
+	VerbatimEnd api.Position `json:"verbatim_end,omitempty"`
+	// Backfill is nil if the subscriber has been sent all earlier events of the selected streams.
+	Backfill *backfill `json:"backfill,omitempty"`
+	// Examined ends the part of the subscriber's own log whose needs the grants cover.
+	Examined []byte `json:"examined,omitempty"`
+
+	log        *Log
+	subscriber subscriber
+	version    api.Version
+	position   api.Position
+}
+
+// grant is the data of the event of a grant.
+type grant struct {
+	Stream string `json:"stream"`
+}
+
+func (l *Log) formatSelectionStream(name subscriber) string {
+	return l.realm + selectionsName + string(name)
+}
+
+func (l *Log) formatGrantPrefix(name subscriber) string {
+	return l.realm + grantsName + string(name) + "/"
+}
+
+func (l *Log) formatGrantStream(name subscriber, stream string) string {
+	hash := sha256.Sum256([]byte(stream))
+	return l.formatGrantPrefix(name) + hex.EncodeToString(hash[:16])
+}
+
+// newSystemScope returns what a subscriber needs to interpret its copy.
+func (l *Log) newSystemScope(name subscriber) scope {
+	return scope{Prefixes: []string{l.formatGrantPrefix(name)}, Streams: []string{l.realm + realmName, l.formatSelectionStream(name)}}
+}
+
+// readSelection returns the selection with the given version, which must exist at limit.
+func (l *Log) readSelection(name subscriber, version api.Version, limit api.Position) (s *selection, err error) {
+	s = &selection{log: l, subscriber: name, version: version}
+	s.position, err = l.readRecord(l.formatSelectionStream(name), version, limit, s)
+	return s, err
+}
+
+// readLastSelection returns the last selection up to position limit, or nil. That may be cached, unless it is nil.
+func (l *Log) readLastSelection(name subscriber, limit api.Position, cached *selection) (*selection, error) {
+	head, err := l.events.Head(l.formatSelectionStream(name), limit)
+	if err != nil || head.Version == api.NoStream {
+		return nil, err
+	}
+	if cached != nil && cached.version == head.Version {
+		return cached, nil
+	}
+	return l.readSelection(name, head.Version, limit)
+}
+
+func (s *selection) selectsAll() bool { return s.hasPrefix(s.log.realm + "/") }
+
+// selects reports whether events of stream are sent.
+func (s *selection) selects(stream string) (bool, error) {
+	return s.matchStream(stream, &s.scope, s.position)
+}
+
+// covers reports whether stream is selected and needs no backfill.
+func (s *selection) covers(stream string) (bool, error) {
+	covered, coveredEnd := s.describeCovered()
+	return s.matchStream(stream, covered, coveredEnd)
+}
+
+// describeCovered returns the scope that needs no backfill, and the position up to which no grant does.
+func (s *selection) describeCovered() (*scope, api.Position) {
+	if s.Backfill == nil {
+		return &s.scope, s.position
+	}
+	return &s.Backfill.Covered, s.Backfill.CoveredGrantsEnd
+}
+
+// isForeignRecord reports whether stream serves other subscribers. No filtered copy has
+// it, because it would grow between the selection and the slots of each backfill round.
+func (s *selection) isForeignRecord(stream string) bool {
+	name := stream[len(s.log.realm):]
+	return name == reservedName || strings.HasPrefix(name, selectionsName) && stream != s.log.formatSelectionStream(s.subscriber) ||
+		strings.HasPrefix(name, grantsName) && !strings.HasPrefix(stream, s.log.formatGrantPrefix(s.subscriber))
+}
+
+// matchStream is selects with another scope, and without the unsealed grants after grantsEnd.
+func (s *selection) matchStream(stream string, streams *scope, grantsEnd api.Position) (bool, error) {
+	if streams.hasStream(stream) {
+		return !s.isForeignRecord(stream), nil
+	}
+	subject, producer, err := s.log.findGrantSubject(stream)
+	if subject == "" || err != nil {
+		return false, err
+	}
+	if streams.hasStream(subject) {
+		return true, nil
+	}
+	granted, found, err := s.log.newReader(s.position).ReadEvent(s.log.formatGrantStream(s.subscriber, subject), 0)
+	if !found || granted.Position > grantsEnd && !granted.Seal {
+		return false, err
+	}
+	if producer == nil {
+		return true, nil
+	}
+	return s.log.isRunCurrentSince(producer, granted.Position)
+}

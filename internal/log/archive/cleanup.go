@@ -1,0 +1,59 @@
+package archive
+
+import (
+	"context"
+	"slices"
+)
+
+// keptEpochCount earlier epochs are searched again, because their writers may have been uploading at the last search.
+const keptEpochCount = 8
+
+// maxEpochCount bounds the manifest while Clean keeps failing.
+const maxEpochCount = 256
+
+func keepLast[Item any](items []Item, count int) []Item {
+	return slices.Clone(items[max(0, len(items)-count):])
+}
+
+// Clean deletes the objects that no manifest can commit any more, and those that had been replaced at the previous call.
+// The interval between calls is thus the time that a reader of an earlier manifest has. It is also safe after this Writer was fenced.
+func (w *Writer) Clean(ctx context.Context) error {
+	epochs := w.committed.epochs
+	for index := 1; index < len(epochs); index++ {
+		// The first manifest of an epoch has the sequence at which the objects of the previous epoch start to be orphans.
+		err := w.deleteObjects(ctx, epochs[index-1].formatPrefix(), w.directory+epochs[index-1].formatSegmentPrefix(epochs[index].firstSequence), func(string) bool { return true })
+		if err != nil {
+			return err
+		}
+	}
+	w.committed.epochs = keepLast(epochs, keptEpochCount+1)
+
+	referenced := map[string]bool{}
+	for _, log := range slices.Concat(w.cleanupManifest.logs, w.cleanupManifest.point.Logs) {
+		for _, piece := range log.pieces {
+			referenced[piece.Key] = true
+		}
+		for _, table := range log.Catalog.tables {
+			referenced[table.key] = true
+		}
+	}
+	for _, prefix := range []string{temporaryDirectory, manifestsDirectory} {
+		// An object with the manifest's own sequence is final too.
+		current := w.directory + prefix + formatSequence(w.cleanupManifest.sequence)
+		if err := w.deleteObjects(ctx, prefix, "", func(key string) bool { return key < current+"~" && key != current && !referenced[key] }); err != nil {
+			return err
+		}
+	}
+	w.cleanupManifest = w.committed
+	return nil
+}
+
+func (w *Writer) deleteObjects(ctx context.Context, prefix, after string, isGarbage func(key string) bool) error {
+	keys, err := w.store.listKeys(ctx, w.directory+prefix, after, unlimitedKeys)
+	for _, key := range keys {
+		if err == nil && isGarbage(key) {
+			err = w.store.delete(ctx, key)
+		}
+	}
+	return err
+}

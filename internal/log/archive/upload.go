@@ -1,0 +1,191 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+)
+
+const (
+	// maxBatchSegments per log bounds the work that a failure loses.
+	maxBatchSegments = 4
+	// maxSegmentEvents bounds the memory that indexing a segment takes.
+	maxSegmentEvents = 1 << 20
+)
+
+// logUpload adds to one log the objects that the next manifest commits.
+type logUpload struct {
+	*Writer
+	source Source
+	age    time.Duration
+	log    Log
+	scan   *segmentScan
+	// checksTables is set once in each epoch.
+	checksTables bool
+}
+
+// segmentScan has the whole blocks that are known to follow the last segment.
+type segmentScan struct {
+	last      api.Position
+	byteCount int64
+}
+
+// uploadSegments reports whether the rest of the source is less than a segment.
+func (u *logUpload) uploadSegments(ctx context.Context) (isDone bool, _ error) {
+	if err := u.repairTables(ctx); err != nil {
+		return false, err
+	}
+	for range maxBatchSegments {
+		isFull, err := u.scanSegment(ctx)
+		if err != nil || !isFull {
+			return true, err
+		}
+		if err := u.uploadSegment(ctx); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// scanSegment advances scan until it is a full segment. A segment never has the last event, so that stays on the nodes.
+func (u *logUpload) scanSegment(ctx context.Context) (isFull bool, err error) {
+	err = u.visitBlocks(ctx, u.scan.last, u.source.End.Position, func(header eventlog.Header, _ []byte) (bool, error) {
+		if header.End.Position == u.source.End.Position {
+			return false, nil
+		}
+		if !header.IsSealed {
+			return false, fmt.Errorf("%w: positions %v are not a whole block", eventlog.ErrOutOfRange, header.Range())
+		}
+		u.scan.last = header.End.Position
+		u.scan.byteCount += int64(header.Length)
+		isFull = u.scan.byteCount >= u.config.SegmentBytes || u.scan.last-u.log.Catalog.End.Position >= maxSegmentEvents
+		return !isFull, nil
+	})
+	return isFull, err
+}
+
+// visitBlocks passes the blocks of the source that follow the boundary after to visit, until that returns false.
+func (u *logUpload) visitBlocks(ctx context.Context, after, last api.Position, visit func(eventlog.Header, []byte) (bool, error)) (err error) {
+	for buffer := []byte(nil); after < last; {
+		buffer, after, err = u.source.Events.Export(buffer[:0], eventlog.Range{First: after + 1, Last: last}, int(min(eventlog.MaxFetchBytes, u.config.SegmentBytes)))
+		if err == nil {
+			err = u.config.Pace(ctx, len(buffer))
+		}
+		if err != nil {
+			return err
+		}
+		for data := buffer; len(data) > 0; {
+			header, err := eventlog.ParseHeader(data)
+			if err != nil {
+				return err
+			}
+			if continues, err := visit(header, data[:header.Length]); err != nil || !continues {
+				return err
+			}
+			data = data[header.Length:]
+		}
+	}
+	return nil
+}
+
+// copyVerified returns a log in memory with the events from the boundary after to last, whose chain hashes it has recomputed.
+func (u *logUpload) copyVerified(ctx context.Context, after event.Mark, last api.Position) (*eventlog.Log, error) {
+	copied, err := eventlog.Open(vfs.NewMemory(), "/log", eventlog.Options{})
+	if err == nil && after.Position > 0 {
+		err = copied.SkipTo(after)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return copied, u.visitBlocks(ctx, after.Position, last, func(_ eventlog.Header, raw []byte) (bool, error) {
+		return true, u.config.RunStep(ctx, func() error { return copied.AppendBlock(raw, true) })
+	})
+}
+
+// encodeEvents returns an object with the events of copied that follow position after, whose key starts with prefix.
+func (u *logUpload) encodeEvents(ctx context.Context, prefix string, copied *eventlog.Log, after api.Position, options indexedlog.SegmentOptions) (Entry, []byte, error) {
+	var content bytes.Buffer
+	options.RunStep = func(step func() error) error { return u.config.RunStep(ctx, step) }
+	info, err := indexedlog.WriteSegment(&content, copied, eventlog.Range{First: after + 1, Last: copied.End()}, options)
+	entry := Entry{SegmentInfo: info, Age: u.age}
+	entry.Key = fmt.Sprintf("%s-%s-%d-%d-%x.events", prefix, u.source.Name, after+1, entry.End.Position, entry.End.Hash[:8])
+	return entry, content.Bytes(), err
+}
+
+func (u *logUpload) findEpoch() epoch { return u.committed.epochs[len(u.committed.epochs)-1] }
+
+func (u *logUpload) formatTemporaryPrefix() string {
+	return fmt.Sprintf("%s%s%s-%s", u.directory, temporaryDirectory, formatSequence(u.committed.sequence+1), u.findEpoch().writerID)
+}
+
+// uploadSegment adds the blocks of scan to the catalog.
+func (u *logUpload) uploadSegment(ctx context.Context) error {
+	catalog := &u.log.Catalog
+	page, err := u.config.Reader.loadPage(catalog.lastKey)
+	if err != nil {
+		return err
+	}
+	copied, err := u.copyVerified(ctx, catalog.End, u.scan.last)
+	if err != nil {
+		return err
+	}
+	options := indexedlog.SegmentOptions{HasIndex: u.source.IsIndexed, IsPacked: u.config.PacksSegments}
+	segment, content, err := u.encodeEvents(ctx, u.directory+u.findEpoch().formatSegmentPrefix(u.committed.sequence+1), copied, catalog.End.Position, options)
+	if err != nil {
+		return err
+	}
+	encodedPage := encodePage(extendPage(page, segment))
+	if err := u.store.createVerified(ctx, segment.Key, appendPageCopy(content, encodedPage)); err != nil {
+		return err
+	}
+	if err := u.store.createVerified(ctx, segment.Key+pageSuffix, encodedPage); err != nil {
+		return err
+	}
+	catalog.End, catalog.lastKey = segment.End, segment.Key
+	u.log.pieces, u.scan.byteCount = nil, 0
+	if !u.source.IsIndexed || catalog.findTablesEnd() != segment.After.Position {
+		return nil
+	}
+	return u.extendTables(ctx, copied, segment)
+}
+
+// uploadPiece adds the rest of the source. The piece replaces those that are not over twice as long, so a log has O(log n) pieces.
+func (u *logUpload) uploadPiece(ctx context.Context) error {
+	if u.log.End() == u.source.End {
+		return nil
+	}
+	pieces, after, last := u.log.pieces, u.log.Catalog.End, u.source.End.Position
+	for len(pieces) > 0 {
+		previous := pieces[len(pieces)-1]
+		boundary, err := u.source.Events.FindBlockBoundary(previous.End.Position)
+		if err != nil {
+			return err
+		}
+		if boundary.Position-previous.After.Position > 2*(last-boundary.Position) {
+			after = boundary
+			break
+		}
+		pieces = pieces[:len(pieces)-1]
+	}
+	copied, err := u.copyVerified(ctx, after, last)
+	if err != nil {
+		return err
+	}
+	if !copied.Contains(u.source.End) || !copied.Contains(u.log.End()) {
+		return fmt.Errorf("%w: the events do not lead from %v to the committed %v", eventlog.ErrChainMismatch, u.log.End(), u.source.End)
+	}
+	piece, content, err := u.encodeEvents(ctx, u.formatTemporaryPrefix(), copied, after.Position, indexedlog.SegmentOptions{})
+	if err != nil {
+		return err
+	}
+	u.log.pieces = append(slices.Clip(pieces), piece)
+	return u.store.createVerified(ctx, piece.Key, content)
+}

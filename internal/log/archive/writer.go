@@ -1,0 +1,234 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+)
+
+// ErrFenced means that another Writer of the same history has committed a manifest.
+var ErrFenced = errors.New("another node has written to the archive")
+
+// WriterConfig configures a Writer.
+type WriterConfig struct {
+	Reader  *Reader
+	Realm   string
+	History api.HistoryID
+	// SegmentBytes is the size of the blocks at which a segment ends.
+	SegmentBytes int64
+	// PacksSegments is indexedlog.SegmentOptions.IsPacked for the permanent objects.
+	PacksSegments bool
+	// Concurrency bounds the logs that are uploaded at once.
+	Concurrency int
+	// RunStep runs a few milliseconds of work, and Pace precedes an upload. Both may block.
+	RunStep func(ctx context.Context, step func() error) error
+	Pace    func(ctx context.Context, byteCount int) error
+}
+
+// Source is a log whose events up to End are committed and readable.
+type Source struct {
+	Name      string
+	Events    *eventlog.Log
+	End       event.Mark
+	IsIndexed bool
+	// Inherited is what the realm knows to be archived. The Writer continues it if the manifest has less.
+	Inherited Catalog
+}
+
+// Snapshot is one committed state of a realm.
+type Snapshot struct {
+	Sources []Source
+	// Age is recorded in new segments.
+	Age time.Duration
+	// EncodeState returns Point.State. The parameter logs is parallel to Sources.
+	EncodeState func(logs []Log) []byte
+	// IsStateChanged reports whether a Point.State with the same logs is outdated.
+	IsStateChanged func(previous []byte) bool
+}
+
+// Writer uploads the logs of one history. It is for one caller at a time.
+//
+// It starts an epoch with a manifest of its own, after which no earlier writer can commit. The key of an object
+// has the epoch and the sequence of the manifest that is to commit it, which tells whether that can still happen.
+// After any error the Writer starts a new epoch from the stored manifest, so no outcome stays unknown.
+type Writer struct {
+	config    WriterConfig
+	store     timedStore
+	directory string
+	// committed is the latest manifest, if hasEpoch is set.
+	committed manifest
+	hasEpoch  bool
+	// scans has the progress of the search for the end of each log's next segment.
+	scans map[string]*segmentScan
+	// cleanupManifest was committed at the previous call of Clean.
+	cleanupManifest manifest
+}
+
+// NewWriter does no I/O.
+func NewWriter(config WriterConfig) *Writer {
+	return &Writer{config: config, store: config.Reader.store, directory: formatDirectory(config.Realm, config.History)}
+}
+
+// Archive makes snapshot the Point of the history, and returns its logs. It writes nothing if nothing has changed.
+func (w *Writer) Archive(ctx context.Context, snapshot Snapshot) (_ []Log, err error) {
+	if !w.hasEpoch {
+		err = w.startEpoch(ctx, snapshot.Sources)
+	}
+	for isComplete := false; !isComplete && err == nil; {
+		isComplete, err = w.uploadBatch(ctx, snapshot)
+	}
+	w.hasEpoch = err == nil
+	if err != nil {
+		return nil, err
+	}
+	return w.committed.point.Logs, nil
+}
+
+func (w *Writer) startEpoch(ctx context.Context, sources []Source) error {
+	// After a failure Clean deletes this object, because no manifest refers to it.
+	if err := w.store.checkConditionalWrites(ctx, w.directory+temporaryDirectory+formatSequence(0)+".probe"); err != nil {
+		return err
+	}
+	next, err := w.config.Reader.loadManifest(ctx, w.directory)
+	if err != nil {
+		return err
+	}
+	err = w.inheritCatalogs(ctx, &next, sources)
+	for _, log := range next.logs {
+		if err == nil {
+			err = checkContinuity(log, sources)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	next.epochs = append(keepLast(next.epochs, maxEpochCount), epoch{firstSequence: next.sequence + 1, writerID: rand.Text()[:12]})
+	w.scans = map[string]*segmentScan{}
+	return w.commitManifest(ctx, next)
+}
+
+// inheritCatalogs adds to next the catalogs that are ahead of it, after a restore or a loss of manifests.
+// It omits those that the store lacks, so that those logs are uploaded again.
+func (w *Writer) inheritCatalogs(ctx context.Context, next *manifest, sources []Source) error {
+	reader := w.config.Reader.WithEmptyCache(ctx)
+	for _, source := range sources {
+		if source.Inherited.End.Position <= FindLog(next.logs, source.Name).Catalog.End.Position {
+			continue
+		}
+		// The objects that look like orphans of these epochs may be in use.
+		next.epochs = nil
+		_, err := reader.loadPage(source.Inherited.lastKey)
+		if err == nil {
+			next.logs = append(slices.DeleteFunc(next.logs, func(log Log) bool { return log.Name == source.Name }), Log{Name: source.Name, Catalog: source.Inherited})
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkContinuity refuses to continue an archive that has events that the realm lacks, as after a rollback of all its disks.
+func checkContinuity(log Log, sources []Source) error {
+	var local event.Mark
+	if index := slices.IndexFunc(sources, func(source Source) bool { return source.Name == log.Name }); index >= 0 {
+		var err error
+		if local, err = sources[index].Events.MarkAt(min(log.End().Position, sources[index].End.Position)); err != nil {
+			return err
+		}
+	}
+	if local != log.End() {
+		return fmt.Errorf("the archive has log %s up to %v, but the realm has %v; run `realmlog restore --from-archive`, or restore a backup of the realm with --ignore-copies '*'",
+			log.Name, log.End(), local)
+	}
+	return nil
+}
+
+// commitManifest commits next as the successor of the manifest with its sequence.
+func (w *Writer) commitManifest(ctx context.Context, next manifest) error {
+	next.sequence++
+	key := w.directory + manifestsDirectory + formatSequence(next.sequence)
+	err := w.store.createVerified(ctx, key, next.encode())
+	switch {
+	case errors.Is(err, fs.ErrExist):
+		return ErrFenced
+	case errors.Is(err, bincodec.ErrCorrupt):
+		// No writer can have continued an unreadable manifest, and it would stop them all.
+		return errors.Join(err, w.store.delete(ctx, key))
+	case err != nil:
+		return err
+	}
+	// The key may have been free only because a later writer had cleaned it up.
+	latest, err := w.config.Reader.findLatestManifest(ctx, w.directory)
+	if err != nil {
+		return err
+	}
+	if latest != key {
+		return ErrFenced
+	}
+	w.committed = next
+	return nil
+}
+
+// uploadBatch uploads a bounded part of each log and commits it. The last batch adds the pieces and the Point.
+func (w *Writer) uploadBatch(ctx context.Context, snapshot Snapshot) (isComplete bool, _ error) {
+	uploads := make([]*logUpload, len(snapshot.Sources))
+	for index, source := range snapshot.Sources {
+		upload := &logUpload{Writer: w, source: source, age: snapshot.Age, log: FindLog(w.committed.logs, source.Name), scan: w.scans[source.Name]}
+		if upload.scan == nil {
+			upload.scan, upload.checksTables = &segmentScan{last: upload.log.Catalog.End.Position}, true
+			w.scans[source.Name] = upload.scan
+		}
+		uploads[index] = upload
+	}
+	var hasBacklog atomic.Bool
+	err := w.runUploads(ctx, uploads, func(upload *logUpload, ctx context.Context) error {
+		isDone, err := upload.uploadSegments(ctx)
+		hasBacklog.CompareAndSwap(false, !isDone)
+		return err
+	})
+	isComplete = !hasBacklog.Load()
+	if err == nil && isComplete {
+		err = w.runUploads(ctx, uploads, (*logUpload).uploadPiece)
+	}
+	if err != nil {
+		return false, err
+	}
+	next := w.committed
+	next.logs = nil
+	for _, upload := range uploads {
+		next.logs = append(next.logs, upload.log)
+	}
+	if isComplete {
+		if slices.EqualFunc(next.logs, next.point.Logs, func(a, b Log) bool { return a.End() == b.End() && a.Catalog.Equal(b.Catalog) }) && !snapshot.IsStateChanged(next.point.State) {
+			return true, nil
+		}
+		next.point = Point{State: snapshot.EncodeState(next.logs), Logs: next.logs}
+	}
+	return isComplete, w.commitManifest(ctx, next)
+}
+
+func (w *Writer) runUploads(ctx context.Context, uploads []*logUpload, run func(*logUpload, context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(w.config.Concurrency)
+	for _, upload := range uploads {
+		group.Go(func() error {
+			if err := run(upload, ctx); err != nil {
+				return fmt.Errorf("log %s: %w", upload.source.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

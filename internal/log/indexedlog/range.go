@@ -1,0 +1,123 @@
+package indexedlog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/index"
+)
+
+// RangeRequest selects the events from First to Last, inclusive, that match Filter.
+type RangeRequest struct {
+	// First is at most Last in either direction. Positions outside the log are ignored.
+	First, Last api.Position
+	// Backward starts at Last.
+	Backward bool
+	Filter   api.Filter
+	// MaxEvents defaults to api.DefaultPageEvents.
+	MaxEvents int
+	// MaxBytes ends the page with the event at which the sum of Data and Metadata
+	// reaches it. It defaults to api.MaxPageBytes.
+	MaxBytes int
+	// Concurrency bounds the goroutines that decode the events. It defaults to the read concurrency of the log.
+	Concurrency int
+}
+
+// RangePage is one page of a range. It may be short or empty although Done is false.
+type RangePage struct {
+	Events []api.Event
+	// Next is the first position that was not examined: the First of the next
+	// request, or its Last with Backward.
+	Next api.Position
+	// Done is true if the whole range was examined.
+	Done bool
+}
+
+// ReadRange returns one page of a range.
+func (l *Log) ReadRange(request RangeRequest) (RangePage, error) {
+	hasRemainder := l.skipDeleted(&request)
+	page, err := l.readRangePage(request)
+	page.Done = page.Done && !hasRemainder
+	return page, err
+}
+
+func (l *Log) readRangePage(request RangeRequest) (RangePage, error) {
+	query := index.Query{
+		First: max(1, request.First), Last: min(request.Last, l.ReadableEnd()), Backward: request.Backward,
+		StreamPrefix: request.Filter.StreamPrefix, Types: slices.Compact(slices.Sorted(slices.Values(request.Filter.Types))),
+		MaxPositions: max(1, cmp.Or(request.MaxEvents, api.DefaultPageEvents)),
+	}
+	if query.StreamPrefix != "" || len(query.Types) > 0 {
+		query.Last = l.resolveLimit(query.Last)
+	}
+	page := RangePage{Next: max(query.First, query.Last+1), Done: true}
+	if request.Backward {
+		page.Next = min(query.First-1, query.Last)
+	}
+	if err := l.narrowToTimes(&query, request.Filter); err != nil {
+		return RangePage{}, err
+	}
+	if query.First > query.Last {
+		return page, nil
+	}
+	isRemote := !l.IsLocal(eventlog.Range{First: query.Start(), Last: query.Start()})
+	if meanBytes := int(l.payloadBytesPerEvent.Load()); isRemote && meanBytes > 0 {
+		// The blocks beyond the end of the page would be fetched in vain.
+		query.MaxPositions = min(query.MaxPositions, 1+cmp.Or(request.MaxBytes, api.MaxPageBytes)/meanBytes)
+	}
+	positions, err := l.findMatches(&query)
+	if err == nil {
+		page.Events, err = l.loadEvents(positions[:min(len(positions), query.MaxPositions)], cmp.Or(request.MaxBytes, api.MaxPageBytes), cmp.Or(request.Concurrency, l.readConcurrency))
+	}
+	switch {
+	case err != nil:
+		return RangePage{}, err
+	case len(page.Events) < len(positions):
+		page.Next, page.Done = positions[len(page.Events)], false
+	case query.First <= query.Last:
+		page.Next, page.Done = query.Start(), false
+	}
+	if len(page.Events) > 0 && isRemote {
+		l.payloadBytesPerEvent.Store(int64(countPayloadBytes(page.Events) / len(page.Events)))
+	} else if len(page.Events) > 0 && !request.Backward && query.StreamPrefix == "" && len(query.Types) == 0 {
+		l.startReadAhead(page.Events, l.ReadableEnd(), len(page.Events) < len(positions))
+	}
+	return page, nil
+}
+
+func (l *Log) narrowToTimes(query *index.Query, filter api.Filter) error {
+	if !filter.Since.IsZero() && query.First <= query.Last {
+		first, err := l.seekTimeWithin(query.First, query.Last, filter.Since)
+		if err != nil {
+			return err
+		}
+		query.First = first
+	}
+	if !filter.Until.IsZero() && query.First <= query.Last {
+		end, err := l.seekTimeWithin(query.First, query.Last, filter.Until)
+		if err != nil {
+			return err
+		}
+		query.Last = end - 1
+	}
+	return nil
+}
+
+// seekTimeWithin is SeekTime clamped to first and last+1. It tests those ends
+// first, so that later pages and polls do not search the whole log.
+func (l *Log) seekTimeWithin(first, last api.Position, target time.Time) (api.Position, error) {
+	endsBefore, err := l.filterPositions([]api.Position{first, last}, eventlog.Headers, func(block *eventlog.Block, row int) bool {
+		return block.Event(row).Time.Before(target)
+	})
+	switch {
+	case err == nil && len(endsBefore) == 0:
+		return first, nil
+	case err == nil && len(endsBefore) == 2:
+		return last + 1, nil
+	}
+	position, err := l.SeekTimeWithin(eventlog.Range{First: first, Last: last}, target)
+	return min(max(position, first), last+1), err
+}

@@ -1,0 +1,64 @@
+package orchestrator
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+func TestRebuildOfAJobReachesASiteThatWasCutOff(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, job := startRealm(t, "hq"), newJob("rollup/{hour}")
+		isUp := linkRealms(site, hq)
+		site.startWorker("w", 50)
+		hq.startWorker("w", 1)
+		job.Realms, job.Version = []string{"site"}, "1"
+		hq.applyJobs(job, newJob("report/{day}", "@site/rollup/{0,new}"))
+		require.Zero(t, hq.applyJobs(job)[0].Version, "an unchanged definition was stored again")
+		backfill := call(t, hq.CreateBackfill, api.CreateBackfillRequest{Partition: "site/rollup/{0..299}"})
+		call(t, hq.GetBackfill, api.GetRequest{ID: backfill.ID, Wait: true})
+		hq.requireStale()
+
+		job.Version = "2"
+		hq.applyJobs(job)
+		hq.build("hq/report/1")
+		require.Contains(t, hq.getPartition("hq/report/1").Message, `site/rollup/0 has "1", and site/rollup/new has "2"`)
+		require.Equal(t, api.PartitionStale, site.getPartition("site/rollup/0").State)
+		require.Equal(t, "2", hq.getPartition("site/rollup/new").CodeVersion)
+
+		isUp.Store(false)
+		job.Version = "3"
+		hq.applyJobs(job)
+		require.Equal(t, api.PartitionStale, hq.getPartition("site/rollup/new").State)
+		job.Version = "2"
+		hq.applyJobs(job)
+		call(t, hq.RebuildJob, api.JobRequest{Name: "rollup"})
+		job.Timeout = api.Duration(time.Hour)
+		hq.applyJobs(job)
+		isUp.Store(true)
+		advanceTime(time.Second)
+		site.restartNode()
+		site.requireIdle()
+		hq.requireStale()
+		require.Len(t, site.readRuns(), 2*300+1)
+		require.Equal(t, "built ", fmt.Sprint(hq.getPartition("hq/report/1").State, " ", hq.getPartition("hq/report/1").Message))
+		requireRefusal(t, site.RebuildJob, api.JobRequest{Name: "rollup"}, api.CodeNotFound, "where it was applied")
+		require.Equal(t, "2", call(t, hq.DeleteJob, api.JobRequest{Name: "rollup"}).CodeVersion)
+	})
+}
+
+func TestInvalidCodeIsRefused(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		job := newJob("rollup/{hour}")
+		site.applyJobs(job)
+		requireRefusal(t, site.RebuildJob, api.JobRequest{Name: "rollup"}, api.CodeFailedPrecondition, "no code version")
+		requireRefusal(t, site.ApplyJobs, api.ApplyJobsRequest{Jobs: []api.Job{job}, Code: []byte("text")}, api.CodeInvalidArgument, "not a valid zip")
+		job.CodeHash = strings.Repeat("a", 64)
+		requireRefusal(t, site.ApplyJobs, api.ApplyJobsRequest{Jobs: []api.Job{job}}, api.CodeInvalidArgument, "has no code")
+	})
+}

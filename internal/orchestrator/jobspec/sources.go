@@ -1,0 +1,175 @@
+package jobspec
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+const (
+	maxSourceCount = 16
+	// maxUndelimitedVariables bounds the ways in which one stream can match a stream_prefix.
+	maxUndelimitedVariables = 2
+	// maxUnixSeconds is in the year 5138. A larger number has a finer unit.
+	maxUnixSeconds = 1e11
+)
+
+// timeTemplates has the formats of the variables whose names state their unit.
+var timeTemplates = map[string]string{"month": "%Y-%m", "day": "%Y-%m-%d", "hour": "%Y-%m-%dT%H", "minute": "%Y-%m-%dT%H:%M"}
+
+// Source is a valid api.JobSource.
+type Source struct {
+	api.JobSource
+	// literals has one element more than variables, and they alternate in StreamPrefix.
+	literals, variables []string
+	// pathTemplate is the explicit or default Partition. It is empty without a TimeField.
+	pathTemplate, timeZone string
+	location               *time.Location
+}
+
+func (v *validator) compileSources(spec *Spec) {
+	if len(spec.Job.Sources) > maxSourceCount {
+		v.recordError("sources", fmt.Errorf("there are %d; the limit is %d", len(spec.Job.Sources), maxSourceCount))
+	}
+	for index, definition := range spec.Job.Sources {
+		key, source := fmt.Sprintf("sources.%d.", index), &Source{JobSource: definition, location: time.UTC}
+		source.literals, source.variables = partition.SplitTemplate(definition.StreamPrefix)
+		v.recordError(key+"stream_prefix", source.validatePrefix(spec.Pattern))
+		if definition.TimeField != "" && v.err == nil {
+			v.recordError(key+"partition", source.compilePathTemplate(spec))
+		} else if definition.Partition != "" {
+			v.recordError(key+"partition", errors.New("it needs a time_field"))
+		}
+		spec.Sources = append(spec.Sources, source)
+	}
+}
+
+func (s *Source) validatePrefix(pattern *partition.Pattern) error {
+	if s.literals[0] == "" || strings.ContainsAny(s.literals[0][:1], "@/") || strings.ContainsAny(strings.Join(s.literals, ""), "{}*") {
+		return fmt.Errorf(`%.255q must be a prefix of the realm's own streams that starts with literal text, such as "sensor/{hour}/", without a realm, range or wildcard`, s.StreamPrefix)
+	}
+	undelimitedCount := 0
+	for index, name := range s.variables {
+		if !slices.Contains(pattern.Variables(), name) || slices.Contains(s.variables[:index], name) {
+			return fmt.Errorf("{%s} must be a variable of the partition pattern, and occur once", name)
+		}
+		if !strings.HasPrefix(s.literals[index+1], "/") {
+			undelimitedCount++
+		}
+	}
+	if undelimitedCount > maxUndelimitedVariables {
+		return fmt.Errorf(`%d variables are not followed by "/"; the limit is %d`, undelimitedCount, maxUndelimitedVariables)
+	}
+	return api.ValidateText("stream_prefix", s.StreamPrefix, api.MaxStreamBytes)
+}
+
+func (s *Source) compilePathTemplate(spec *Spec) error {
+	if spec.Ticks != nil {
+		s.timeZone, s.location = spec.Schedule.TimeZone, spec.Ticks.location
+	}
+	unbound := slices.DeleteFunc(slices.Clone(spec.Pattern.Variables()), func(name string) bool { return slices.Contains(s.variables, name) })
+	switch {
+	case s.Partition != "":
+		s.pathTemplate = s.Partition
+	case len(unbound) == 0:
+		s.pathTemplate = spec.Partition
+	case len(s.variables) == 0 && spec.Ticks != nil:
+		s.pathTemplate = spec.Schedule.Partition
+	case len(unbound) == 1 && timeTemplates[unbound[0]] != "" && !slices.ContainsFunc(s.variables, func(name string) bool { return timeTemplates[name] != "" }):
+		s.pathTemplate = strings.Replace(spec.Partition, "{"+unbound[0]+"}", timeTemplates[unbound[0]], 1)
+	default:
+		return fmt.Errorf(`the format of {%s} is unknown; give the partition of an event's time, such as "rollup/%%Y-%%m-%%dT%%H"`, unbound[0])
+	}
+	sample := make(map[string]string)
+	for _, name := range s.variables {
+		sample[name] = "0"
+	}
+	names, err := s.ExpandPartitions("realm", sample, time.Unix(1_800_000_000, 0))
+	for _, name := range names {
+		if _, matches := spec.Pattern.Match(strings.TrimPrefix(name, "realm/")); !matches {
+			return fmt.Errorf("%.255q does not match the job's pattern %q", s.pathTemplate, spec.Partition)
+		}
+	}
+	return err
+}
+
+// LiteralPrefix returns StreamPrefix up to its first variable.
+func (s *Source) LiteralPrefix() string { return s.literals[0] }
+
+// MatchStream returns each assignment of the variables for which StreamPrefix is a prefix of name, which has no realm.
+func (s *Source) MatchStream(name string) (assignments []map[string]string) {
+	values := make(map[string]string)
+	var matchFrom func(index int, rest string)
+	matchFrom = func(index int, rest string) {
+		rest, matches := strings.CutPrefix(rest, s.literals[index])
+		if matches && index == len(s.variables) {
+			assignments = append(assignments, maps.Clone(values))
+			return
+		}
+		for length := 1; matches && length <= len(rest) && rest[length-1] != '/'; length++ {
+			values[s.variables[index]] = rest[:length]
+			matchFrom(index+1, rest[length:])
+		}
+	}
+	matchFrom(0, name)
+	return assignments
+}
+
+// ReadEventTime returns the value of TimeField in the JSON data of an event: RFC 3339 text, or a Unix time in seconds or a finer unit.
+func (s *Source) ReadEventTime(data []byte) (_ time.Time, isValid bool) {
+	for key := range strings.SplitSeq(s.TimeField, ".") {
+		var fields map[string]json.RawMessage
+		_ = json.Unmarshal(data, &fields) // Anything but an object has no fields.
+		data = fields[key]
+	}
+	var value any
+	_ = json.Unmarshal(data, &value) // A missing field leaves nil.
+	switch value := value.(type) {
+	case float64:
+		for value > maxUnixSeconds {
+			value /= 1000
+		}
+		return time.Unix(int64(value), 0), value >= 0
+	case string:
+		for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", time.DateOnly} {
+			if parsed, err := time.ParseInLocation(layout, strings.Replace(value, " ", "T", 1), s.location); err == nil {
+				return parsed, true
+			}
+		}
+	}
+	return time.Time{}, false
+}
+
+// ExpandPartitions returns the partitions of an event that has eventTime and whose stream has values. It requires a TimeField.
+func (s *Source) ExpandPartitions(realm string, values map[string]string, eventTime time.Time) ([]string, error) {
+	template, err := partition.Substitute(s.pathTemplate, values)
+	if err != nil {
+		return nil, err
+	}
+	formatter := Ticks{definition: api.Schedule{Partition: template, TimeZone: s.timeZone}, location: s.location}
+	names, err := partition.ParseRange(partition.WithZone(realm+"/"+formatter.formatPath(eventTime), s.timeZone), maxTickPartitions)
+	return slices.Collect(names.All()), err
+}
+
+// NewFilter returns the filter for the events that the partition of realm with values is built from.
+// With a TimeField, it assumes that no event is committed before its own time.
+func (s *Source) NewFilter(realm string, values map[string]string) api.Filter {
+	prefix, _ := partition.Substitute(s.StreamPrefix, values) // Compile has checked the variables.
+	filter := api.Filter{StreamPrefix: realm + "/" + prefix}
+	for _, value := range values {
+		for _, layout := range []string{"2006-01", time.DateOnly, "2006-01-02T15"} {
+			start, err := time.ParseInLocation(layout, value[:min(len(value), len(layout))], s.location)
+			if err == nil && s.TimeField != "" && start.After(filter.Since) {
+				filter.Since = start
+			}
+		}
+	}
+	return filter
+}

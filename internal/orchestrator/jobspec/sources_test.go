@@ -1,0 +1,85 @@
+package jobspec
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+func compileJSON(t *testing.T, keys string) (*Spec, error) {
+	job := api.Job{Name: "rollup", Partition: "rollup/{hour}", Command: []string{"true"}}
+	require.NoError(t, json.Unmarshal([]byte("{"+keys+"}"), &job))
+	return Compile(job)
+}
+
+func TestInvalidSourcesAndInputsAreRefused(t *testing.T) {
+	for keys, expected := range map[string]string{
+		`"sources": [{}]`: "sources.0.stream_prefix",
+		`"sources": [{"stream_prefix": "@hq/sensor/"}]`:                                   "own streams",
+		`"sources": [{"stream_prefix": "sensor/*"}]`:                                      "wildcard",
+		`"sources": [{"stream_prefix": "sensor/{day}/"}]`:                                 "{day} must be a variable",
+		`"sources": [{"stream_prefix": "s", "partition": "rollup/%H"}]`:                   "needs a time_field",
+		`"sources": [{"stream_prefix": "s", "time_field": "t", "partition": "other/%H"}]`: "does not match",
+		`"sources": [{"stream_prefix": "s", "time_field": "t"}], "partition": "a/{slot}"`: "format of {slot}",
+		`"optional_inputs": ["a"]`:                                                        "require each other",
+		`"inputs": ["a/{day-1}"]`:                                                         "not a variable",
+		`"inputs": ["@site-[/a"]`:                                                         "inputs.0",
+		`"version": 2, "code_hash": "../a"`:                                               "code_hash",
+	} {
+		_, err := compileJSON(t, keys)
+		require.ErrorContains(t, err, expected, keys)
+	}
+}
+
+func TestTimeFieldSelectsThePartitionInTheZoneOfTheSchedule(t *testing.T) {
+	spec, err := compileJSON(t, `"sources": [{"stream_prefix": "sensor/", "time_field": "at"}],
+		"schedule": {"cron": "@hourly", "time_zone": "Europe/Amsterdam", "partition": "rollup/%Y%m%d%H", "offset": "-1h"}`)
+	require.NoError(t, err)
+	for _, value := range []string{`"2025-06-02T07:30:00.5Z"`, `"2025-06-02 09:30:00"`, `"2025-06-02T08:30:00+0100"`, "1748849400", "1748849400000", "1748849400000000000"} {
+		eventTime, isValid := spec.Sources[0].ReadEventTime([]byte(`{"at": ` + value + "}"))
+		require.True(t, isValid, value)
+		names, err := spec.Sources[0].ExpandPartitions("site", nil, eventTime)
+		require.NoError(t, err)
+		require.Equal(t, []string{"site/rollup/2025060209"}, names, value)
+	}
+	for _, data := range []string{"", "[]", `{"at": null}`, `{"at": "06/02/2025"}`} {
+		_, isValid := spec.Sources[0].ReadEventTime([]byte(data))
+		require.False(t, isValid, data)
+	}
+	since := spec.Sources[0].NewFilter("site", map[string]string{"hour": "2025-06-02T09"}).Since
+	require.Equal(t, time.Date(2025, 6, 2, 7, 0, 0, 0, time.UTC), since.UTC())
+}
+
+func TestRelativeInputCountsInTheUnitOfItsValue(t *testing.T) {
+	for value, expected := range map[string]string{"2028-03-01": "2028-02-29", "2027-01": "2026-12", "2027-01-01T00": "2026-12-31T23", "10": "9", "010": "009", "0": "", "north": ""} {
+		inputs, err := InputScope{Realm: "site", Values: map[string]string{"n": value}, FindZone: func(string) string { return "" }}.ExpandInputs([]string{"a/{n-1}"})
+		if expected == "" {
+			require.ErrorContains(t, err, "{n-1} has no value")
+		} else {
+			require.Equal(t, []string{"site/a/" + expected}, inputs)
+		}
+	}
+}
+
+func TestRemoteInputMatchesOnlyThePartitionsOfItsTemplate(t *testing.T) {
+	for _, test := range []struct{ template, matching, other string }{
+		{"@hq/model", "hq/model", "hq/model-2"},
+		{"@hq/a.b/{day}", "hq/a.b/x", "hq/a-b/x"},
+		{"@hq/model/{day-1}", "hq/model/2027-01-01", "hq/model/2027-01-01/private"},
+		{"@hq/{north,south}/{day}", "hq/south/1", "hq/salaries/1"},
+		{"@hq/a/{day}T{00..11}", "hq/a/2027-01-01T11", "hq/a/2027-01-01T12"},
+		{"@hq/a/{day}T{00..23}%z@Europe/Amsterdam", "hq/a/2027-01-01T11+0100", "hq/a/2027-01-01T11"},
+		{"@hq/a/{{day-6}..{day}}", "hq/a/2027-01-01", "hq/a/private"},
+		{"@h*/a/{day}", "hq/a/1", "site/a/1"},
+		{"@{hq,lab}/a", "lab/a", "site/a"},
+	} {
+		spec, err := Compile(api.Job{Name: "a", Partition: "a/{day}", Command: []string{"true"}, Inputs: []string{test.template, test.other}})
+		require.NoError(t, err)
+		require.True(t, spec.DeclaresRemoteInput(test.matching), test)
+		require.False(t, spec.DeclaresRemoteInput(test.other), test)
+	}
+}

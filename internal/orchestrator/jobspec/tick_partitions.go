@@ -1,0 +1,104 @@
+package jobspec
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+var hourIntervalSyntax = regexp.MustCompile(`%Y-%m-%d[-T/_]\{\d\d\.\.\d\d\}`)
+
+// ExpandPartitions returns the partitions of realm that tick builds.
+func (t *Ticks) ExpandPartitions(realm string, tick time.Time) ([]string, error) {
+	var paths, names []string
+	for _, instant := range t.adjustSplitHours(t.listPartitionTimes(tick), tick) {
+		if path := t.formatPath(instant); !slices.Contains(paths, path) {
+			paths = append(paths, path)
+		}
+	}
+	for _, path := range paths {
+		expanded, err := partition.ParseRange(partition.WithZone(realm+"/"+path, t.definition.TimeZone), maxTickPartitions)
+		if err != nil {
+			return nil, err
+		}
+		names = slices.AppendSeq(names, expanded.All())
+	}
+	return names, nil
+}
+
+func (t *Ticks) formatPath(instant time.Time) string {
+	replacements := []string{"%Y", "2006", "%m", "01", "%d", "02", "%H", "15", "%M", "04", "%S", "05"}
+	// In a range of hours, each hour has its own offset.
+	if t.definition.TimeZone == "" || !hourIntervalSyntax.MatchString(t.definition.Partition) {
+		replacements = append(replacements, partition.OffsetVerb, "-0700")
+	}
+	for index := 1; index < len(replacements); index += 2 {
+		replacements[index] = instant.In(t.location).Format(replacements[index])
+	}
+	return strings.NewReplacer(replacements...).Replace(t.definition.Partition)
+}
+
+// listPartitionTimes returns the time of tick plus the schedule's offset. Around a
+// daylight saving change there can be none or two.
+func (t *Ticks) listPartitionTimes(tick time.Time) (instants []time.Time) {
+	offset := time.Duration(t.definition.Offset)
+	if t.followsElapsedTime(t.readWallClock(tick)) {
+		if t.isRepeatedLater(tick) {
+			return nil
+		}
+		return []time.Time{tick.Add(offset)}
+	}
+	for _, wallClock := range t.listScheduledWallClocks(tick) {
+		// An offset of -24h is the previous day, also after a day of 23 or 25 hours.
+		instants = append(instants, t.resolvePartitionTime(wallClock.Add(offset), tick)...)
+	}
+	return instants
+}
+
+// buildsPastHours reports whether the partitions are hours, or parts of hours, that precede their ticks.
+func (t *Ticks) buildsPastHours() bool {
+	return t.definition.Offset < 0 && strings.Contains(t.definition.Partition, "%H")
+}
+
+// isRepeatedLater reports whether tick names the first occurrence of a repeated hour,
+// and a later tick gives the second occurrence the same name. The partition is incomplete until then.
+func (t *Ticks) isRepeatedLater(tick time.Time) bool {
+	instant := tick.Add(time.Duration(t.definition.Offset))
+	occurrences := t.listInstants(t.readWallClock(instant))
+	if !t.buildsPastHours() || len(occurrences) < 2 || !occurrences[0].Equal(instant) {
+		return false
+	}
+	laterTick := tick.Add(occurrences[1].Sub(instant))
+	return t.formatPath(occurrences[1]) == t.formatPath(instant) && t.FindNext(laterTick.Add(-time.Second)).Equal(laterTick)
+}
+
+// listScheduledWallClocks returns the readings for which tick fires: one that the clock skipped, the one at tick, or both.
+func (t *Ticks) listScheduledWallClocks(tick time.Time) (readings []time.Time) {
+	for _, offset := range t.listNearbyOffsets(tick) {
+		wallClock := tick.UTC().Add(offset)
+		if t.fields.Next(wallClock.Add(-time.Second)).Equal(wallClock) && t.resolveWallClock(wallClock).Equal(tick) {
+			readings = append(readings, wallClock)
+		}
+	}
+	return readings
+}
+
+// resolvePartitionTime returns the instants that stand for wallClock in the partitions of tick.
+func (t *Ticks) resolvePartitionTime(wallClock, tick time.Time) []time.Time {
+	occurrences := t.listInstants(wallClock)
+	resolved, offset := t.resolveWallClock(wallClock), time.Duration(t.definition.Offset)
+	switch reading := t.readWallClock(resolved); {
+	case t.buildsPastHours() && len(occurrences) == 2 && occurrences[1].Before(tick):
+		return occurrences
+	case t.buildsPastHours() && len(occurrences) == 0 && offset > -24*time.Hour:
+		// The time after the gap is closer to tick than the offset, so its period may not have ended.
+		return []time.Time{tick.Add(offset)}
+	case reading.Day() != wallClock.Day():
+		// The gap ends the day, and the time before it has the date of wallClock.
+		return []time.Time{resolved.Add(-reading.Sub(wallClock))}
+	}
+	return []time.Time{resolved}
+}

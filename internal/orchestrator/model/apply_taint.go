@@ -1,0 +1,73 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// TaintsKey tells an observer that the results of a LineageCheck may have changed.
+var TaintsKey = Key{Kind: KindTaint}
+
+// ParseRoots returns the partitions that the taint names directly.
+func (t TaintCreated) ParseRoots() (partition.Range, error) {
+	if t.Partition == "" && len(t.Instances) > 0 {
+		return partition.Range{}, nil
+	}
+	return partition.ParseRealmRange(t.Partition, api.MaxTaintPartitions)
+}
+
+func (s *State) applyTaintEvent(id string, event api.Event) error {
+	switch taint := s.Taints[id]; {
+	case event.Seal && (taint != nil || s.OutgoingTaints[id] != nil):
+		delete(s.Taints, id)
+		delete(s.OutgoingTaints, id)
+		s.notifyObserver(TaintsKey.Kind, TaintsKey.Name)
+		return nil
+	case taint != nil:
+		return applyData(event, TypeTaintAdvanced, taint.applyStep)
+	}
+	return s.createTaint(event)
+}
+
+func (s *State) createTaint(event api.Event) error {
+	header, created, err := DecodeFirst[TaintCreated](event, TypeTaintCreated)
+	if err != nil {
+		return err
+	}
+	roots, err := created.ParseRoots()
+	if err != nil {
+		return err
+	}
+	taint := &Taint{Header: header, TaintCreated: created, Frontier: created.Instances, roots: roots}
+	if created.Partition == "" || partition.Realm(created.Partition) == s.Realm {
+		s.Taints[taint.ID] = taint
+	} else {
+		s.OutgoingTaints[taint.ID] = taint
+	}
+	s.LastTaintPosition = event.Position
+	s.notifyObserver(TaintsKey.Kind, TaintsKey.Name)
+	return nil
+}
+
+func (t *Taint) applyStep(step TaintAdvanced) {
+	visitedCount := min(max(step.VisitedCount, 0), len(t.Frontier))
+	t.Frontier = slices.Concat(t.Frontier[visitedCount:], step.Instances)
+	t.NextIndex, t.NextConsumer = max(step.NextIndex, t.NextIndex), max(step.NextConsumer, 0)
+}
+
+func (s *State) applyImport(imported StreamImported) {
+	for _, id := range imported.AppliedTaints {
+		delete(s.OutgoingTaints, id)
+	}
+	if imported.Stream != "" {
+		s.Imports[imported.Stream] = imported.ImportCursor
+	}
+	if kind, _ := SplitStream(imported.Stream); kind != KindOutbox && kind != KindJob {
+		s.notifyObserver(TaintsKey.Kind, TaintsKey.Name)
+	}
+}
+
+// mayBeTainted reports whether a taint has been created since the scheduler checked the lineage of run.
+func (s *State) mayBeTainted(run *Run) bool { return run.CheckedPosition < s.LastTaintPosition }

@@ -1,0 +1,121 @@
+package scheduler
+
+import (
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// The work of a round is counted in units of about a microsecond, so that an urgent want waits only for a short round.
+const (
+	// roundBudget applies to the evaluations of a round, and again to its assignments.
+	roundBudget    = 8192
+	evaluationCost = 16
+	readCost       = 8
+	// runInputCost is that of encoding, storing and folding one input of a run.
+	runInputCost = 4
+	edgesPerUnit = 8
+
+	// maxCachedHeads holds the inputs of several runs with the most inputs.
+	maxCachedHeads = 16_384
+)
+
+func newPartitionKey(name string) model.Key { return model.Key{Kind: model.KindPartition, Name: name} }
+
+// evaluateChanges ends decided wants and evaluates pending partitions, each best first, within the budget of a round.
+func (s *Scheduler) evaluateChanges() {
+	s.enqueueChanges()
+	for count := 0; s.decidedWants.Len() > 0 && count < maxRoundDecisions; count++ {
+		key := model.Key{Kind: model.KindWant, Name: s.decidedWants.popName()}
+		if want := s.state.Wants[key.Name]; want != nil && !s.isDelayed(key) {
+			s.addDecision(key).EndWant(want.ID, *want.Outcome)
+		}
+	}
+	s.budget = roundBudget
+	for s.budget > 0 && s.hasPendingPartitions() {
+		if s.pending.Len() == 0 {
+			s.cancelUnneededInput(s.unneeded.pop().Name)
+			continue
+		}
+		name := s.pending.popName()
+		if ready := s.evaluatePartition(name); ready != nil {
+			s.ready.add(name, ready.Job, ready.rank, s.state.Targets[name].Failures)
+		}
+	}
+}
+
+func (s *Scheduler) hasPendingPartitions() bool {
+	return s.pending.Len() > 0 || s.unneeded.Len() > 0 && len(s.unresolved) == 0
+}
+
+// enqueueChanges moves the dirty keys and the due timers into the queues that are ordered by rank.
+func (s *Scheduler) enqueueChanges() {
+	clear(s.remoteHeads)
+	if s.hasJobChange {
+		s.hasJobChange, s.ready = false, readyQueues{}
+		for _, v := range s.vertices {
+			v.resolved, v.jobPriority = nil, s.findJobPriority(v.name)
+		}
+		s.markAllDirty()
+	}
+	for s.timers.Len() > 0 && !s.timers.entries[0].priority.After(s.environment.RealmTime) {
+		s.dirty.push(newPartitionKey(s.timers.popName()))
+	}
+	for s.dirty.Len() > 0 {
+		key := s.dirty.pop()
+		if key.Kind == model.KindPartition {
+			v := s.ensureVertex(key.Name)
+			if !hasWants(s.state.Targets[key.Name]) {
+				s.setMissing(v, nil)
+			}
+			s.enqueue(v)
+		} else if want := s.state.Wants[key.Name]; want != nil && want.Outcome != nil {
+			s.decidedWants.put(want.ID, want.ComputeRank(0))
+		}
+	}
+}
+
+func hasWants(target *model.Target) bool { return target != nil && len(target.Wants) > 0 }
+
+// enqueue makes v pending. A partition with a decision in this round is marked dirty when that completes.
+func (s *Scheduler) enqueue(v *vertex) {
+	if !s.decided[newPartitionKey(v.name)] {
+		s.pending.put(v.name, v.computeDemand(s.state.Targets[v.name]))
+	}
+}
+
+// ensureVertex returns the vertex of a partition. Its evaluation deletes it unless it has a want or an edge.
+func (s *Scheduler) ensureVertex(name string) *vertex {
+	if s.vertices[name] == nil {
+		s.vertices[name] = &vertex{name: name, jobPriority: s.findJobPriority(name)}
+	}
+	return s.vertices[name]
+}
+
+func (s *Scheduler) findJobPriority(name string) int {
+	if job, _ := s.state.ActiveJobs().FindJob(name); job != nil {
+		return job.Info.Priority
+	}
+	return 0
+}
+
+// readHead returns the head of a partition without its lists of inputs. A local one
+// is cached until the State has a later record, and another realm's for one round.
+func (s *Scheduler) readHead(name string) (model.PartitionHead, error) {
+	if head, found := s.localHeads.Get(name); found {
+		return head, nil
+	}
+	if head, found := s.remoteHeads[name]; found {
+		return head, nil
+	}
+	head, err := model.Reader(s.readPastInvalidations).ReadPartition(name)
+	s.budget -= readCost + len(head.Inputs)
+	head.Inputs, head.DiscoveredInputs = nil, nil
+	switch {
+	case err != nil:
+	case partition.Realm(name) == s.state.Realm:
+		s.localHeads.Add(name, head)
+	default:
+		s.remoteHeads[name] = head
+	}
+	return head, err
+}

@@ -1,0 +1,84 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// optionalInputPollInterval is how often a partition is resolved whose edges do not tell when it can run.
+const optionalInputPollInterval = 2 * time.Second
+
+// omitOptionalInputs moves the missing optional inputs to Omitted once the partition need not wait for them. It returns the
+// inputs to request, which include omitted ones, so that their runs continue. One that has failed is not requested again.
+//
+// The deadline counts from the oldest want. A rebuild does not wait again for what the last instance lacked.
+func (s *Scheduler) omitOptionalInputs(name string, target *model.Target, resolution *model.Resolution) (requested []string, _ error) {
+	if resolution.Job == nil || len(resolution.Job.Info.OptionalInputs) == 0 {
+		return resolution.Missing, nil
+	}
+	invalid, err := s.listInvalidOptionalInputs(name, resolution)
+	resolution.ExcludeInputs(invalid)
+	if err != nil || len(resolution.MissingOptional) == 0 {
+		return resolution.Missing, err
+	}
+	previous, _, err := model.ReadLatest[model.PartitionRecord](s.environment.Reader, model.PartitionStream(name), model.TypePartitionBuilt)
+	now, deadline := s.environment.RealmTime, target.Wants[0].CreatedAt.Add(time.Duration(resolution.Job.Info.OptionalAfter))
+	isOverdue := !deadline.After(now) && !s.topology.Clock.Unconfirmed
+	var awaited []string
+	for _, input := range resolution.Missing {
+		_, isOptional := slices.BinarySearch(resolution.MissingOptional, input)
+		_, wasOmitted := slices.BinarySearch(previous.OmittedInputs, input)
+		if _, hasFailed := s.state.FindInputFailure(target, input); !isOptional || !hasFailed && !slices.Contains(invalid, input) {
+			requested = append(requested, input)
+		}
+		if isOptional && (isOverdue || wasOmitted) {
+			resolution.Omitted = append(resolution.Omitted, input)
+		} else {
+			awaited = append(awaited, input)
+		}
+	}
+	if !deadline.After(now) || len(requested) < len(resolution.Missing) || len(resolution.Omitted) > 0 {
+		deadline = now.Add(optionalInputPollInterval)
+	}
+	s.timers.putUnlessLater(name, deadline)
+	resolution.Missing = awaited
+	return requested, err
+}
+
+// listInvalidOptionalInputs returns the built optional inputs that a taint reaches, but that their owner, which may be cut off, has not tainted.
+func (s *Scheduler) listInvalidOptionalInputs(name string, resolution *model.Resolution) (invalid []string, _ error) {
+	for _, input := range resolution.Inputs {
+		if _, isRequired := slices.BinarySearch(resolution.Required, input.Partition); isRequired || partition.Realm(input.Partition) == s.state.Realm {
+			continue
+		}
+		isBlocked, isComplete, err := s.checkLineage(name, model.Resolution{Inputs: []model.Input{input}})
+		if err != nil || !isComplete {
+			return nil, err
+		}
+		if isBlocked {
+			invalid = append(invalid, input.Partition)
+		}
+	}
+	return invalid, nil
+}
+
+// requestOmittedInputs gives each input that run lacks a want that outlasts those of its partition.
+func (s *Scheduler) requestOmittedInputs(batch *model.Batch, run *model.RunScheduled) {
+	if len(run.OmittedInputs) == 0 {
+		return
+	}
+	isRequested := make(map[string]bool)
+	for _, want := range s.state.Wants {
+		if want.Source == model.SourceOptional {
+			isRequested[want.Partition] = true
+		}
+	}
+	for _, input := range run.OmittedInputs {
+		if _, hasFailed := s.state.FindInputFailure(s.state.Targets[run.Partition], input); !hasFailed && !isRequested[input] {
+			batch.CreateWant(model.GeneratedIDPrefix+"input:"+s.generateID(), model.WantCreated{Partition: input, Source: model.SourceOptional})
+		}
+	}
+}

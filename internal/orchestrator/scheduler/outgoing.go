@@ -1,0 +1,112 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+const (
+	// deliveryTimeout is how long a relayed realm may be in contact without declaring that it mirrors this one.
+	// The mirrors of a new realm appear one by one, so an omission is not final at once.
+	deliveryTimeout = 5 * time.Minute
+	// contactTimeout is how long a relayed realm counts as in contact after its last contact has changed.
+	contactTimeout = time.Minute
+)
+
+// deliveryTimer measures for how long a relayed realm has been in contact without confirming delivery.
+type deliveryTimer struct {
+	// startedAt and contactSeenAt are monotonic times, and position is that of the State at startedAt.
+	startedAt, contactSeenAt time.Duration
+	position                 api.Position
+	lastContact              time.Time
+}
+
+// failUndeliverableWants ends the wants for a relayed owner that does not mirror this realm, and so would never answer them.
+func (s *Scheduler) failUndeliverableWants(key model.Key, owner string) error {
+	isConfirmed, err := s.topology.CheckDelivery(s.environment.Reader, s.state.Realm, owner)
+	if err != nil && api.CodeOf(err) != api.CodeFailedPrecondition && !model.IsUnreadable(err) {
+		return err
+	}
+	lastContact, now := s.topology.Statuses[owner].LastContact, s.environment.Monotonic
+	if isConfirmed || lastContact == nil || model.IsUnreadable(err) {
+		delete(s.deliveryTimers, owner)
+		return nil
+	}
+	timer, isRunning := s.deliveryTimers[owner]
+	isInContact := isRunning && now-timer.contactSeenAt < contactTimeout
+	hasExpired := isInContact && now-timer.startedAt >= deliveryTimeout
+	if hasExpired && s.failWantsOfOwner(key, owner, timer.position) {
+		return nil
+	}
+	if hasExpired || !isInContact {
+		timer.startedAt, timer.position = now, s.state.Position
+	}
+	if !lastContact.Equal(timer.lastContact) {
+		timer.contactSeenAt, timer.lastContact = now, *lastContact
+	}
+	s.deliveryTimers[owner] = timer
+	return nil
+}
+
+// failWantsOfOwner fails wants up to position, and reports whether there was one. It also cancels them, in case owner reads the outbox later.
+func (s *Scheduler) failWantsOfOwner(key model.Key, owner string, position api.Position) (found bool) {
+	var batch *model.Batch
+	outcome := model.WantOutcome{State: api.WantFailed, Message: model.FormatMessage("realm %q does not mirror realm %q, so it has not received the want", owner, s.state.Realm)}
+	for _, want := range model.SortByCreation(s.state.Wants) {
+		if want.Position > position || batch != nil && batch.IsFull() {
+			break
+		}
+		if partition.Realm(want.Partition) != owner {
+			continue
+		}
+		if batch == nil {
+			batch = s.addDecision(key)
+		}
+		batch.SendMessage(owner, model.Message{ID: want.ID, CancelWant: &outcome})
+		batch.EndWant(want.ID, outcome)
+	}
+	return batch != nil
+}
+
+// groupOutgoingTaints returns the taints that other realms have yet to apply, by owner and oldest first.
+func (s *Scheduler) groupOutgoingTaints() map[string][]*model.Taint {
+	taints := make(map[string][]*model.Taint)
+	for _, taint := range model.SortByCreation(s.state.OutgoingTaints) {
+		owner := partition.Realm(taint.Partition)
+		taints[owner] = append(taints[owner], taint)
+	}
+	return taints
+}
+
+// recordAppliedTaints ends those of taints that owner has applied, which it does in order, once their invalidations are imported.
+func (s *Scheduler) recordAppliedTaints(key model.Key, owner string, taints []*model.Taint) error {
+	var ids []string
+	var lastPosition api.Position
+	for _, taint := range taints[:min(len(taints), maxImportEvents)] {
+		location, err := s.environment.Reader.LocateRequest(model.Request{
+			Kind: model.KindTaint, Origin: s.state.Realm, ID: taint.ID, Partitions: taint.Partition, Time: taint.CreatedAt,
+		})
+		if err != nil {
+			return err
+		}
+		last, _, err := s.environment.Reader.ReadEvent(location.Stream, api.StreamEnd)
+		if err != nil {
+			return err
+		}
+		if !location.IsDelivered || !last.Seal {
+			break
+		}
+		ids, lastPosition = append(ids, taint.ID), max(lastPosition, last.Position)
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	unimported, err := s.readUnimported(model.InvalidationStream(owner))
+	if err == nil && (len(unimported.Events) == 0 || unimported.Events[0].Position > lastPosition) {
+		s.addDecision(key).Add(model.InboxStream(s.state.Realm), api.AnyVersion, model.TypeStreamImported, model.StreamImported{AppliedTaints: ids})
+	}
+	return err
+}

@@ -1,0 +1,88 @@
+package scheduler
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+func (s *Scheduler) planSchedules() {
+	if s.topology.Clock.Unconfirmed || s.planRetraction() {
+		return
+	}
+	for _, job := range s.state.ActiveJobs() {
+		if key := (model.Key{Kind: model.KindSchedule, Name: job.Key}); job.Spec.Ticks != nil && s.countOpen(model.KindWant) < model.MaxOpenWants {
+			s.attemptStep(key, func() error { return s.fireTicks(key, job) })
+		}
+	}
+}
+
+// fireTicks records each due tick in one append with its wants, so it fires once unless the realm clock steps back.
+func (s *Scheduler) fireTicks(key model.Key, job *model.Job) error {
+	due := job.Spec.Ticks.ListDue(s.state.LastTicks[job.Key], s.environment.RealmTime)
+	if len(due) == 0 {
+		return nil
+	}
+	batch := s.addDecision(key)
+	for ; len(due) > 0 && !batch.IsFull(); due = due[1:] {
+		batch.Add(model.KindSchedule.Stream(s.state.Realm, job.Key), api.AnyVersion, model.TypeScheduleFired, model.ScheduleFired{Tick: due[0]})
+		names, err := job.Spec.Ticks.ExpandPartitions(s.state.Realm, due[0])
+		for index := 0; err == nil && index < len(names); index++ {
+			created := model.WantCreated{Partition: names[index], Source: model.SourceSchedule, TTL: job.Info.Schedule.TTL}
+			err = s.createTickWant(batch, formatTickWantID(job.Info.Name, due[0], index), created)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// formatTickWantID returns the ID that a want has when its tick first fires.
+func formatTickWantID(jobName string, tick time.Time, index int) string {
+	return fmt.Sprintf("%stick:%s:%s:%d", model.GeneratedIDPrefix, jobName, tick.Format(model.TickLayout), index)
+}
+
+// createTickWant creates the want of a tick once since the last step back of the realm clock,
+// also if the tick has fired for a job of the same name that this one has replaced.
+// It taints what a firing before that step has built.
+func (s *Scheduler) createTickWant(batch *model.Batch, id string, created model.WantCreated) error {
+	reader, stepPosition := s.environment.Reader, s.state.Timeline.StepBackPosition
+	first, hasFired, err := reader.ReadEvent(model.KindWant.Stream(s.state.Realm, id), 0)
+	switch {
+	case model.IsDeleted(err):
+		// Retention has deleted the want of this tick or a later one, so the realm clock has stepped back since it fired.
+	case err != nil || first.Position > stepPosition:
+		return err
+	case !hasFired:
+		batch.CreateWant(id, created)
+		return nil
+	}
+	id = fmt.Sprintf("%s:%d", id, stepPosition)
+	if exists, err := reader.Exists(model.KindWant.Stream(s.state.Realm, id)); exists || err != nil {
+		return err
+	}
+	head, err := reader.ReadPartition(created.Partition)
+	if err != nil {
+		return err
+	}
+	runPosition, err := s.readRunPosition(head)
+	if 0 < runPosition && runPosition < stepPosition {
+		s.taintEarlyBuild(batch, created.Partition, true)
+	}
+	batch.CreateWant(id, created)
+	return err
+}
+
+// readTickPartitions returns the partitions that tick has requested, under whichever definition the job had.
+func (s *Scheduler) readTickPartitions(jobName string, tick time.Time) (names []string, err error) {
+	for {
+		want, err := s.environment.Reader.ReadWant(s.state.Realm, formatTickWantID(jobName, tick, len(names)))
+		if want == nil {
+			return names, err
+		}
+		names = append(names, want.Partition)
+	}
+}

@@ -1,0 +1,92 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// findCurrentEnd returns the position before which the wants of a partition, which is built or has all inputs, can use resolution.
+//
+// A want for which model.Want.NeedsCurrentInstance holds must reflect each source event that precedes it. It waits until the
+// search for late events has passed it, and then for the rebuild of each stale instance in its lineage whose run is older than
+// the want. That rebuild starts without its delay. Its run follows the want, so each partition delays a want at most once.
+func (s *Scheduler) findCurrentEnd(name string, resolution model.Resolution) (api.Position, error) {
+	target := s.state.Targets[name]
+	wants, end := target.Wants, s.state.Position+1
+	if !s.state.NeedsStaleCheck(target) {
+		return end, nil
+	}
+	var lineage []string
+	if resolution.Head.State == api.PartitionBuilt {
+		lineage = []string{name}
+	}
+	for _, input := range resolution.Inputs {
+		lineage = append(lineage, input.Partition)
+	}
+	// delayWantsAfter reports whether a want that needs a current instance follows position.
+	delayWantsAfter := func(position api.Position) bool {
+		index := slices.IndexFunc(wants, func(want *model.Want) bool { return want.Position > position && want.NeedsCurrentInstance() })
+		if index >= 0 {
+			end = min(end, wants[index].Position)
+			s.staleWaiters.push(newPartitionKey(name))
+		}
+		return index >= 0
+	}
+	if len(lineage) > 0 && s.isSearchActive() && delayWantsAfter(s.searchedPosition) && !s.isSearchDue {
+		s.isSearchDue, s.hasBacklog = true, true
+	}
+	err := s.visitStaleInstances(lineage, func(stale string, runPosition api.Position) {
+		// A site that is cut off from the deleted sources of an instance continues to use it.
+		timer := s.ensureRebuildTimer(stale)
+		if timer.nextSourceCheck == 0 && delayWantsAfter(runPosition) {
+			timer.isAwaited, s.hasDueRebuilds = true, true
+		}
+	})
+	return end, err
+}
+
+func (s *Scheduler) isSearchActive() bool {
+	return len(s.state.SourcePositions) > 0 && len(s.state.Stale) < model.MaxStalePartitions
+}
+
+// visitStaleInstances searches the local partitions of names and their recorded inputs, breadth first, up to maxRoundLineageReads.
+func (s *Scheduler) visitStaleInstances(names []string, visit func(name string, runPosition api.Position)) error {
+	if len(s.state.Stale) == 0 {
+		return nil
+	}
+	isVisited := make(map[string]bool)
+	for ; len(names) > 0; names = names[1:] {
+		name, stale := names[0], s.state.Stale[names[0]]
+		isWithinLimit := len(isVisited) < maxRoundLineageReads
+		if isVisited[name] || partition.Realm(name) != s.state.Realm || stale == nil && !isWithinLimit {
+			continue
+		}
+		isVisited[name] = true
+		head, err := s.environment.Reader.ReadPartition(name)
+		if err != nil {
+			return err
+		}
+		s.budget -= readCost + len(head.Inputs)
+		for index := 0; isWithinLimit && index < len(head.Inputs); index++ {
+			names = append(names, head.Inputs[index].Partition)
+		}
+		if stale == nil || !head.IsInstance(stale.RunID) {
+			continue
+		}
+		runPosition, err := s.readRunPosition(head)
+		if err != nil {
+			return err
+		}
+		visit(name, runPosition)
+	}
+	return nil
+}
+
+func (s *Scheduler) releaseStaleWaiters() {
+	for s.staleWaiters.Len() > 0 {
+		s.markDirty(s.staleWaiters.pop())
+	}
+}

@@ -1,0 +1,156 @@
+package scheduler
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+const (
+	// A stale partition is rebuilt after its job's rebuild_delay without an arrival, and at the latest after maxDelayFactor times that.
+	defaultRebuildDelay = 30 * time.Second
+	maxDelayFactor      = 10
+	// sourceRetryDelay is the time between the checks of a partition's unreadable sources.
+	sourceRetryDelay = 30 * time.Second
+	// maxRebuildsPerTaint keeps the list of paths within the size of a partition range.
+	maxRebuildsPerTaint = 24
+)
+
+var staleRebuildKey = model.Key{Kind: model.KindStale, Name: "rebuild"}
+
+// rebuildTimer has monotonic times. A new scheduler starts them again, and model.Stale.Since then bounds the delay.
+type rebuildTimer struct {
+	firstArrival, lastArrival, nextSourceCheck time.Duration
+	// isAwaited is true once a want waits for the rebuild.
+	isAwaited bool
+}
+
+// planStaleInstances never marks and handles stale instances in one round, because its decisions commit in any order.
+func (s *Scheduler) planStaleInstances(isPollDue bool) {
+	if !s.hasEpoch || s.topology.FormatVersion < format.V2 {
+		return
+	}
+	if isPollDue {
+		s.releaseStaleWaiters()
+	}
+	s.isSearchDue = s.isSearchDue || isPollDue && len(s.state.SourcePositions)+len(s.state.UnscannedJobs) > 0
+	if len(s.state.Taints) == 0 && (isPollDue || s.hasDueRebuilds) {
+		if decisionCount, _ := s.attemptStep(staleRebuildKey, s.rebuildStaleInstances); decisionCount > 0 {
+			return
+		}
+	}
+	if (s.isSearchDue || s.search.hasBacklog()) && len(s.state.Stale) < model.MaxStalePartitions {
+		s.isSearchDue = false
+		s.attemptStep(staleSearchKey, s.searchStaleInstances)
+	}
+	if isPollDue && len(s.state.InputWatches) > 0 {
+		s.attemptStep(inputWatchKey, s.checkInputWatches)
+	}
+}
+
+func (s *Scheduler) ensureRebuildTimer(name string) *rebuildTimer {
+	if s.rebuildTimers[name] == nil {
+		s.rebuildTimers[name] = &rebuildTimer{firstArrival: s.environment.Monotonic, lastArrival: s.environment.Monotonic}
+	}
+	return s.rebuildTimers[name]
+}
+
+// isRebuildDue is false during a run: canceling it would let continuous arrivals prevent every output.
+func (s *Scheduler) isRebuildDue(name string, stale *model.Stale) bool {
+	timer, now := s.ensureRebuildTimer(name), s.environment.Monotonic
+	if target := s.state.Targets[name]; now < timer.nextSourceCheck || target != nil && target.Run != nil {
+		return false
+	}
+	if stale.Immediate || timer.isAwaited {
+		return true
+	}
+	delay := defaultRebuildDelay
+	if job, _ := s.state.ActiveJobs().FindJob(name); job != nil && job.Info.RebuildDelay > 0 {
+		delay = time.Duration(job.Info.RebuildDelay)
+	}
+	return now-timer.lastArrival >= delay || max(now-timer.firstArrival, s.environment.RealmTime.Sub(stale.Since))/maxDelayFactor >= delay
+}
+
+// isReplaceable reports whether the last run of a partition is live, or has left an instance or a failure.
+func isReplaceable(head model.PartitionHead) bool {
+	return !head.IsSealed && head.State != api.PartitionMissing && head.State != api.PartitionTainted
+}
+
+// rebuildStaleInstances hands due partitions to a taint, which rebuilds them with their consumers in all realms.
+func (s *Scheduler) rebuildStaleInstances() error {
+	maps.DeleteFunc(s.rebuildTimers, func(name string, _ *rebuildTimer) bool { return s.state.Stale[name] == nil })
+	var due, paths []string
+	for name, stale := range s.state.Stale {
+		if s.isRebuildDue(name, stale) {
+			due = append(due, name)
+		}
+	}
+	s.hasDueRebuilds = false
+	if len(due) == 0 || s.countOpen(model.KindWant) >= model.MaxOpenWants/2 {
+		return nil
+	}
+	slices.Sort(due)
+	if awaited := slices.DeleteFunc(slices.Clone(due), func(name string) bool { return !s.rebuildTimers[name].isAwaited }); len(awaited) > 0 {
+		due = awaited
+	}
+	decision, reason := s.newDecision(staleRebuildKey), ""
+	for _, name := range due[:min(len(due), maxRebuildsPerTaint)] {
+		needsTaint, err := s.handleStaleInstance(decision.Batch, name)
+		if err != nil {
+			return err
+		}
+		if needsTaint {
+			paths = append(paths, strings.TrimPrefix(name, s.state.Realm+"/"))
+			reason = model.FormatMessage("stale partitions, such as %s: %s", name, s.state.Stale[name].Reason)
+		}
+	}
+	if len(paths) > 0 {
+		decision.CreateTaint(model.GeneratedIDPrefix+"stale:"+s.generateID(), model.TaintCreated{Partition: s.state.Realm + "/" + formatList(paths), Reason: reason})
+	}
+	s.hasDueRebuilds = s.addUnlessEmpty(decision)
+	return nil
+}
+
+func formatList(paths []string) string {
+	if len(paths) == 1 {
+		return paths[0]
+	}
+	return "{" + strings.Join(paths, ",") + "}"
+}
+
+// unreadableSourcesNote follows the reason of a partition that waits for its sources.
+const unreadableSourcesNote = "; the rebuild waits until its sources are readable: "
+
+func (s *Scheduler) handleStaleInstance(batch *model.Batch, name string) (needsTaint bool, _ error) {
+	stale, stream := s.state.Stale[name].PartitionStale, model.StaleStream(name)
+	head, err := s.environment.Reader.ReadPartition(name)
+	if err != nil {
+		return false, err
+	}
+	job, values := s.state.ActiveJobs().FindJob(name)
+	needsTaint = job != nil && head.RunID == stale.RunID && isReplaceable(head)
+	if needsTaint && len(job.Spec.Sources) > 0 && s.environment.CheckSources != nil {
+		var filters []api.Filter
+		for _, source := range job.Spec.Sources {
+			filters = append(filters, source.NewFilter(s.state.Realm, values))
+		}
+		switch isComplete, err := s.environment.CheckSources(name, filters); {
+		case !isComplete:
+			return false, nil
+		case err != nil:
+			s.rebuildTimers[name].nextSourceCheck = s.environment.Monotonic + sourceRetryDelay
+			if !strings.Contains(stale.Reason, unreadableSourcesNote) {
+				stale.Reason = model.FormatMessage("%s%s%v", stale.Reason, unreadableSourcesNote, err)
+				batch.Add(stream, api.AnyVersion, model.TypePartitionStale, stale)
+			}
+			return false, nil
+		}
+	}
+	batch.Add(stream, api.AnyVersion, model.TypeStaleHandled, stale)
+	return needsTaint, nil
+}

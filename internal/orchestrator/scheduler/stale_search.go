@@ -1,0 +1,281 @@
+package scheduler
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+const (
+	// maxRoundSourceEvents and maxRoundStaleChecks bound the events and the partitions that one round reads.
+	maxRoundSourceEvents = 2048
+	maxRoundStaleChecks  = 256
+	// maxUnrecordedPositions bounds what the next scheduler reads again, and keeps that ahead of retention.
+	maxUnrecordedPositions = 256
+)
+
+var staleSearchKey = model.Key{Kind: model.KindStale, Name: "search"}
+
+// staleSearch finds the instances that late events or a new code version make stale.
+//
+// It reads the realm's log through the index, once per literal prefix of the jobs' sources, and turns the events into
+// checks. A position is recorded only once its checks are complete. A check compares positions in the log and reads
+// no clock, so repeating it after a failover has no further effect. The zero value continues from the State.
+type staleSearch struct {
+	// positions is ahead of State.SourcePositions. unreadPrefixes is the remainder of the current pass over them.
+	positions      map[string]api.Position
+	unreadPrefixes []string
+	checks         []staleCheck
+	// startPosition is that of the State at the start of the current pass.
+	startPosition api.Position
+	// hasUncommittedStep is true from the start of a step until its decision, if any, has committed.
+	hasUncommittedStep bool
+}
+
+// staleCheck examines one partition of job or, if partition is empty, all that have values.
+type staleCheck struct {
+	job       *model.Job
+	partition string
+	values    map[string]string
+	// stream and position are those of a source event. If position is 0, the check compares code versions.
+	stream   string
+	position api.Position
+	// lastListed is the last partition stream that has been examined.
+	lastListed string
+}
+
+func (s *staleSearch) hasBacklog() bool { return len(s.checks)+len(s.unreadPrefixes) > 0 }
+
+func (s *Scheduler) searchStaleInstances() error {
+	if s.search.hasUncommittedStep || s.search.positions == nil {
+		s.search = staleSearch{positions: make(map[string]api.Position)}
+	}
+	search := &s.search
+	search.hasUncommittedStep = true
+	if !search.hasBacklog() {
+		s.startSearchPass()
+	}
+	decision := s.newDecision(staleSearchKey)
+	if err := s.readSourceEvents(); err != nil {
+		return err
+	}
+	if err := s.runStaleChecks(decision.Batch); err != nil {
+		return err
+	}
+	if len(search.checks) == 0 {
+		s.recordSourcePositions(decision.Batch)
+	}
+	decision.onCommit = s.completeSearchStep
+	if !s.addUnlessEmpty(decision) {
+		s.completeSearchStep()
+	}
+	s.hasBacklog = s.hasBacklog || search.hasBacklog()
+	return nil
+}
+
+func (s *Scheduler) completeSearchStep() {
+	s.search.hasUncommittedStep = false
+	if !s.search.hasBacklog() {
+		s.searchedPosition = s.search.startPosition
+		s.releaseStaleWaiters()
+	}
+}
+
+func (s *Scheduler) startSearchPass() {
+	s.search.startPosition = s.state.Position
+	maps.DeleteFunc(s.search.positions, func(prefix string, _ api.Position) bool { return s.state.SourcePositions[prefix] == 0 })
+	s.search.unreadPrefixes = slices.Sorted(maps.Keys(s.state.SourcePositions))
+	for _, job := range s.state.ActiveJobs() {
+		if s.state.UnscannedJobs[job.Key] {
+			s.search.checks = append(s.search.checks, staleCheck{job: job})
+		}
+	}
+}
+
+func (s *Scheduler) readSourceEvents() error {
+	search := &s.search
+	for eventCount := 0; len(search.unreadPrefixes) > 0 && len(search.checks) < maxRoundStaleChecks && eventCount < maxRoundSourceEvents; {
+		prefix := search.unreadPrefixes[0]
+		search.unreadPrefixes = search.unreadPrefixes[1:]
+		if s.state.SourcePositions[prefix] == 0 {
+			continue // Its last job has been deleted.
+		}
+		page, err := s.environment.ReadEvents(api.ReadEventsRequest{
+			Realm: s.state.Realm, After: api.Cursor(max(search.positions[prefix], s.state.SourcePositions[prefix])), History: api.CurrentHistory,
+			Filter: api.Filter{StreamPrefix: s.state.Realm + "/" + prefix}, Limit: maxRoundSourceEvents, Stale: true,
+		})
+		if err != nil {
+			return err
+		}
+		s.addSourceChecks(prefix, page.Events)
+		search.positions[prefix] = api.Position(page.Cursor)
+		eventCount += len(page.Events) + readCost
+		if !page.End {
+			search.unreadPrefixes = append(search.unreadPrefixes, prefix)
+		}
+	}
+	return nil
+}
+
+func (s *Scheduler) addSourceChecks(prefix string, events []api.Event) {
+	for _, job := range s.state.ActiveJobs() {
+		for _, source := range job.Spec.Sources {
+			if source.LiteralPrefix() == prefix {
+				s.search.checks = append(s.search.checks, s.listSourceChecks(job, source, events)...)
+			}
+		}
+	}
+}
+
+// listSourceChecks returns a check for the last event of each partition, or of each set of partitions.
+func (s *Scheduler) listSourceChecks(job *model.Job, source *jobspec.Source, events []api.Event) (checks []staleCheck) {
+	isMatchedStream, isListed := make(map[string]bool), make(map[string]bool)
+	for _, event := range slices.Backward(events) {
+		if isMatchedStream[event.Stream] || strings.HasPrefix(event.Stream, model.StreamPrefix(s.state.Realm)) {
+			continue
+		}
+		isMatchedStream[event.Stream] = source.TimeField == ""
+		_, streamName := api.SplitStream(event.Stream)
+		for _, values := range source.MatchStream(streamName) {
+			for _, name := range s.listEventPartitions(job, source, values, event) {
+				if key := cmp.Or(name, fmt.Sprint(values)); !isListed[key] {
+					isListed[key] = true
+					checks = append(checks, staleCheck{job: job, partition: name, values: values, stream: event.Stream, position: event.Position})
+				}
+			}
+		}
+	}
+	return checks
+}
+
+// listEventPartitions returns one empty name if values leave a variable of the job's pattern open.
+func (s *Scheduler) listEventPartitions(job *model.Job, source *jobspec.Source, values map[string]string, event api.Event) []string {
+	if source.TimeField == "" {
+		if path, err := partition.Substitute(job.Info.Partition, values); err == nil {
+			return []string{s.state.Realm + "/" + path}
+		}
+		return []string{""}
+	}
+	eventTime, isValid := source.ReadEventTime(event.Data)
+	if !isValid {
+		eventTime = event.Time
+	}
+	if !isValid && !s.jobsWithInvalidTimes[job.Key] {
+		s.jobsWithInvalidTimes[job.Key] = true
+		slog.Warn("an event has no valid time_field, so its commit time selects its partition",
+			"job", job.Info.Name, "time_field", source.TimeField, "stream", event.Stream, "version", event.Version)
+	}
+	names, _ := source.ExpandPartitions(s.state.Realm, values, eventTime) // No partition has an invalid name.
+	return names
+}
+
+func (s *Scheduler) runStaleChecks(batch *model.Batch) error {
+	search := &s.search
+	for checkCount := 0; len(search.checks) > 0 && checkCount < maxRoundStaleChecks; {
+		check := &search.checks[0]
+		names, isComplete, err := s.listCheckedPartitions(check)
+		for index := 0; err == nil && index < len(names); index++ {
+			err = s.checkPartition(batch, check, names[index])
+		}
+		if err != nil {
+			return err
+		}
+		checkCount += max(len(names), 1)
+		if isComplete && check.position == 0 {
+			batch.Add(model.ScanStream(s.state.Realm), api.AnyVersion, model.TypeInstancesScanned, model.InstancesScanned{JobKey: check.job.Key, JobVersion: check.job.Info.Version})
+		}
+		if isComplete {
+			search.checks = search.checks[1:]
+		}
+	}
+	return nil
+}
+
+// listCheckedPartitions returns the next page of a superset of the partitions of check.
+func (s *Scheduler) listCheckedPartitions(check *staleCheck) (names []string, isComplete bool, _ error) {
+	if check.partition != "" {
+		return []string{check.partition}, true, nil
+	}
+	literals, variables := partition.SplitTemplate(check.job.Info.Partition)
+	prefix := literals[0]
+	for index := 0; index < len(variables) && check.values[variables[index]] != ""; index++ {
+		prefix += check.values[variables[index]] + literals[index+1]
+	}
+	list, err := s.environment.ListStreams(api.ListStreamsRequest{Prefix: model.KindPartition.Stream(s.state.Realm, prefix), After: check.lastListed, Limit: maxRoundStaleChecks, Stale: true})
+	for _, listed := range list.Streams {
+		_, path := model.SplitStream(listed.Stream)
+		names = append(names, s.state.Realm+"/"+path)
+		check.lastListed = listed.Stream
+	}
+	return names, list.End, err
+}
+
+func (s *Scheduler) checkPartition(batch *model.Batch, check *staleCheck, name string) error {
+	job, values := s.state.ActiveJobs().FindJob(name)
+	if job == nil || job.Key != check.job.Key || partition.Validate(name) != nil {
+		return nil
+	}
+	for variable, value := range check.values {
+		if values[variable] != value {
+			return nil
+		}
+	}
+	head, err := s.environment.Reader.ReadPartition(name)
+	if err != nil {
+		return err
+	}
+	if check.position != 0 {
+		return s.checkLateEvent(batch, check, name, head)
+	}
+	if !isReplaceable(head) || head.CodeVersion == job.Info.CodeVersion || !job.Info.RebuildRequested {
+		return nil
+	}
+	return s.markStale(batch, name, model.PartitionStale{RunID: head.RunID, Reason: model.DescribeOtherVersion(head.CodeVersion, &job.Info), Immediate: true})
+}
+
+// checkLateEvent ignores a partition that is missing or tainted, because its next run starts after the event.
+func (s *Scheduler) checkLateEvent(batch *model.Batch, check *staleCheck, name string, head model.PartitionHead) (err error) {
+	if !isReplaceable(head) {
+		return nil
+	}
+	start := head
+	if head.State != api.PartitionBuilding && head.Position > check.position && head.Version > 0 {
+		start, err = s.environment.Reader.ReadPartitionAt(name, head.Version-1)
+	}
+	if err != nil || start.Position > check.position {
+		return err
+	}
+	s.ensureRebuildTimer(name).lastArrival = s.environment.Monotonic
+	reason := model.FormatMessage("stream %s has an event at position %d, after the start of run %s", check.stream, check.position, head.RunID)
+	return s.markStale(batch, name, model.PartitionStale{RunID: head.RunID, Reason: reason})
+}
+
+// markStale omits a stream that an application has sealed, for which the store would always refuse batch.
+func (s *Scheduler) markStale(batch *model.Batch, name string, stale model.PartitionStale) error {
+	stream := model.StaleStream(name)
+	if marked := s.state.Stale[name]; marked != nil && marked.RunID == stale.RunID || batch.Contains(stream) {
+		return nil
+	}
+	isSealed, err := s.environment.Reader.IsSealed(stream)
+	if !isSealed {
+		batch.Add(stream, api.AnyVersion, model.TypePartitionStale, stale)
+	}
+	return err
+}
+
+func (s *Scheduler) recordSourcePositions(batch *model.Batch) {
+	for prefix, recorded := range s.state.SourcePositions {
+		if s.search.positions[prefix] >= recorded+maxUnrecordedPositions {
+			batch.Add(model.ScanStream(s.state.Realm), api.AnyVersion, model.TypeSourcesScanned, model.SourcesScanned{Positions: s.search.positions})
+			return
+		}
+	}
+}

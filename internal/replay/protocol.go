@@ -1,0 +1,120 @@
+// Package replay reads a long replay as encoded blocks, which it decodes on several cores and merges.
+//
+// A replay starts and ends with ordinary pages, so its start checks, its consistency and its live
+// events do not depend on this package. In between, a Plan gives the order of committed events, and
+// each Group has a range of one log. A history and a position name the same event on every node, so
+// any node can answer either call. After any failure, the replay continues with pages.
+package replay
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
+)
+
+const (
+	// minPlanEvents is the backlog below which pages are faster than the round trips of a plan.
+	minPlanEvents = 16 << 10
+	// MaxPlanEvents bounds the cursors that a Plan covers.
+	MaxPlanEvents = 2 << 20
+	// MaxPlanRuns bounds the size of a Plan.
+	MaxPlanRuns = 64 << 10
+	// MaxGroupBytes is the size at which a Group ends. Its last block may exceed it.
+	MaxGroupBytes = 1 << 20
+)
+
+// Source is a node, or the client's choice among nodes. Its methods are safe for concurrent use.
+type Source interface {
+	// PlanReplay does not wait for events.
+	PlanReplay(ctx context.Context, request PlanRequest) (Plan, error)
+	// FetchGroup waits until the node has the requested positions. The caller owns the Data of the result.
+	FetchGroup(ctx context.Context, request FetchRequest) (Group, error)
+}
+
+// PlanRequest selects the next part of a replay.
+type PlanRequest struct {
+	// Replay reads forward, from the Token of a page or of a plan.
+	Replay api.ReadEventsRequest
+	// MinEvents and MaxEvents count events before the filter. The plan
+	// is empty if fewer than MinEvents follow. MaxEvents 0 means MaxPlanEvents.
+	MinEvents, MaxEvents uint64
+	// MinHead is the Head of the previous plan, so that no plan comes from an older state.
+	MinHead uint64
+	Grants  Grants
+}
+
+// Plan is a part of a replay. Without runs, its other fields have no meaning.
+type Plan struct {
+	Logs []Log
+	// Runs are in the order of the replay. Those of one log have no gaps.
+	Runs []Run
+	// Cursor, History and Mirror are those of a page that ends where the plan ends.
+	Cursor  api.Cursor
+	History api.HistoryID
+	Mirror  *api.MirrorStatus
+	// Token starts the next plan. Unlike the token of a page, it also covers the events that the filter omits.
+	Token api.Token
+	// Head is the count of committed events in the order of the replay.
+	Head uint64
+}
+
+// Log is a log of which a Plan has positions.
+type Log struct {
+	// Name differs from Realm in the archive of a fork.
+	Name, Realm string
+	Lineage     history.Lineage
+	// Nodes names the members that store the planned positions. It is empty if all do.
+	Nodes []string
+}
+
+// Run is positions of one log that have consecutive cursors.
+type Run struct {
+	LogIndex    int
+	First, Last api.Position
+	FirstCursor api.Cursor
+}
+
+// FindCursor returns the cursor of the event at position.
+func (r *Run) FindCursor(position api.Position) api.Cursor {
+	return r.FirstCursor + api.Cursor(position-r.First)
+}
+
+// FetchRequest selects the events of one log from position First to Last.
+type FetchRequest struct {
+	Log         string
+	First, Last api.Position
+	// History is that of the event at Last.
+	History   api.HistoryID
+	Filter    api.Filter
+	Encodings []Encoding
+	// Nodes is Log.Nodes. It is not sent.
+	Nodes  []string
+	Grants Grants
+}
+
+// Accepts reports whether the reader decodes encoding.
+func (r *FetchRequest) Accepts(encoding Encoding) bool { return slices.Contains(r.Encodings, encoding) }
+
+// Group has every selected event from the First of its request to Last, which is not below First.
+// It can have further events that the reader is granted.
+type Group struct {
+	Encoding Encoding
+	Last     api.Position
+	Data     []byte
+}
+
+// Grants has the stream prefixes that a user may read, or nil for all. The node sets it; it is not sent.
+type Grants []string
+
+// AllowsAll reports whether every stream that starts with prefix is granted.
+func (g Grants) AllowsAll(prefix string) bool {
+	return g == nil || slices.ContainsFunc(g, func(granted string) bool { return strings.HasPrefix(prefix, granted) })
+}
+
+// AllowsAny reports whether a stream that starts with prefix is granted.
+func (g Grants) AllowsAny(prefix string) bool {
+	return g.AllowsAll(prefix) || slices.ContainsFunc(g, func(granted string) bool { return strings.HasPrefix(granted, prefix) })
+}

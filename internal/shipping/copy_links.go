@@ -1,0 +1,74 @@
+package shipping
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/shipping/link"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/transport"
+	"github.com/kolvana/realmlog/internal/transport/mux"
+)
+
+// dialUplinks keeps a link to each address of each uplink until the search ends.
+func (c *copySearch) dialUplinks(dialers *sync.WaitGroup) {
+	for _, uplink := range c.shipper.config.Uplinks {
+		if c.isIgnored(uplink.Realm) {
+			continue
+		}
+		for _, address := range uplink.Addresses {
+			dialers.Go(func() { c.keepDialing(&uplink, address) })
+		}
+	}
+}
+
+func (c *copySearch) keepDialing(uplink *Uplink, address string) {
+	for delay := time.Duration(0); notify.Sleep(c.ctx, delay) == nil; delay = maxRedialDelay {
+		attempt, err := link.Dial(c.ctx, c.shipper.config.Links, address, transport.Identity{Realm: uplink.Realm}, format.Newest)
+		if err == nil {
+			c.runLink(attempt.Establish(uplink, c.shipper.view.Load().NextSerial(uplink.Realm, time.Now())))
+		}
+	}
+}
+
+func (c *copySearch) runLink(carried *link.Link) {
+	err := carried.Run(c.ctx, c)
+	slog.Debug("link of a restore closed", "remote_realm", carried.ID.Realm, "cause", err)
+}
+
+// findLink returns an open link to realm, or nil.
+func (c *copySearch) findLink(realm string) *link.Link {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, carried := range slices.Backward(c.answers[realm]) {
+		if !carried.IsRetired() {
+			return carried
+		}
+	}
+	return nil
+}
+
+// HandleChange implements link.Handler, as do the following methods.
+func (c *copySearch) HandleChange(carried *link.Link) {
+	if carried.Advertisement() == nil || carried.IsRetired() || c.isIgnored(carried.ID.Realm) {
+		return
+	}
+	defer c.changed.Broadcast()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	others := slices.DeleteFunc(c.answers[carried.ID.Realm], func(other *link.Link) bool { return other == carried || other.IsRetired() })
+	c.answers[carried.ID.Realm] = append(others, carried)
+}
+
+func (*copySearch) Advertise(*link.Link) plan.Advertisement { return plan.Advertisement{} }
+
+func (*copySearch) HandleMove(*link.Link, string) {}
+
+func (*copySearch) ServeForward(context.Context, *link.Link, *mux.Stream) {}
+
+func (*copySearch) ServeTransfer(context.Context, *link.Link, *mux.Stream) {}

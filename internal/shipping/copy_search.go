@@ -1,0 +1,175 @@
+package shipping
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/shipping/link"
+	"github.com/kolvana/realmlog/internal/shipping/mirroring"
+	"github.com/kolvana/realmlog/internal/store"
+)
+
+// copyAnswerTimeout is how long a restore waits for a realm to connect, or for progress of its transfer.
+// It lets a site of one node dial each of nine addresses at the longest backoff.
+const copyAnswerTimeout = 15 * time.Second
+
+// copySearch is the state of one SearchCopies.
+//
+// Sites may be behind NAT, so the search uses links. A node without a realm refuses them, except while it
+// searches, so every site that keeps dialing ends up on this node. It also dials its own uplinks. These
+// links offer no history and no quorum, so the other end routes nothing over them and prefers any other link.
+type copySearch struct {
+	store.CopySearch
+	shipper *Shipper
+	// ctx ends the links.
+	ctx     context.Context
+	changed notify.Broadcaster
+
+	mutex sync.Mutex
+	// answers has, by realm, the links that have received an advertisement. The last one has the newest.
+	answers map[string][]*link.Link
+}
+
+// SearchCopies implements store.CopySearchFunc. The realm must not be bootstrapped, and calls must not overlap.
+func (s *Shipper) SearchCopies(ctx context.Context, request store.CopySearch) ([]api.LogCopy, error) {
+	if slices.Contains(request.Ignored, "*") {
+		return nil, nil
+	}
+	var dialers sync.WaitGroup
+	defer dialers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	search := &copySearch{CopySearch: request, shipper: s, ctx: ctx, answers: map[string][]*link.Link{}}
+	s.links.search.Store(search)
+	defer s.links.search.Store(nil)
+	search.dialUplinks(&dialers)
+
+	search.waitForAnswers()
+	copies, end := search.listCopies(), request.Mark.Position
+	for index := range copies {
+		switch found := &copies[index]; {
+		case found.Position <= end:
+			found.State = api.CopyNotLonger
+		case found.State != api.CopyFiltered:
+			found.State, found.Detail = classifyCopyError(search.useCopy(*found))
+			if found.State != api.CopyConflicting {
+				end = found.Position
+			}
+		}
+	}
+	for _, realm := range search.listUnanswered() {
+		copies = append(copies, api.LogCopy{Realm: realm, State: api.CopyNoAnswer})
+	}
+	return copies, ctx.Err()
+}
+
+func (c *copySearch) isIgnored(realm string) bool { return api.MatchRealm(c.Ignored, realm) }
+
+func (c *copySearch) waitForAnswers() {
+	ctx, cancel := context.WithTimeout(c.ctx, copyAnswerTimeout)
+	defer cancel()
+	// Only a full backup says which realms dial this one.
+	knowsRealms := c.IsFullBackup || !c.shipper.config.AcceptsLinks
+	_ = c.changed.WaitUntil(ctx, func() bool { return knowsRealms && len(c.listUnanswered()) == 0 })
+}
+
+// listUnanswered returns, sorted, the realms without an answer that are uplinks, are in the backup or have dialed this process.
+func (c *copySearch) listUnanswered() []string {
+	realms := slices.Concat(slices.DeleteFunc(slices.Clone(c.Origins), c.shipper.policy.IsRelayed), c.shipper.links.listRefusedRealms())
+	for _, uplink := range c.shipper.config.Uplinks {
+		realms = append(realms, uplink.Realm)
+	}
+	slices.Sort(realms)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(slices.Compact(realms), func(realm string) bool { return c.answers[realm] != nil || c.isIgnored(realm) })
+}
+
+// listCopies returns the advertised copies, longest first. Only a filtered one has a state.
+func (c *copySearch) listCopies() (copies []api.LogCopy) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for realm, links := range c.answers {
+		advertisement := links[len(links)-1].Advertisement()
+		// A realm of format version 1 has no MirrorEnd, and confirms events to any history.
+		found := api.LogCopy{Realm: realm, Position: max(advertisement.MirrorEnd, advertisement.Confirmed)}
+		if advertisement.IsMirrorFiltered {
+			found.State = api.CopyFiltered
+		}
+		copies = append(copies, found)
+	}
+	slices.SortFunc(copies, func(a, b api.LogCopy) int {
+		return cmp.Or(cmp.Compare(b.Position, a.Position), strings.Compare(a.Realm, b.Realm))
+	})
+	return copies
+}
+
+func classifyCopyError(err error) (state api.CopyState, detail string) {
+	if _, isFork := errors.AsType[*transfer.ForkError](err); isFork {
+		return api.CopyConflicting, ""
+	}
+	if err != nil {
+		return api.CopyUnavailable, err.Error()
+	}
+	return api.CopyUsed, ""
+}
+
+// useCopy extends Sink to the end of found, over as many links as that takes. A dry run only fetches
+// the first block. After a *transfer.ForkError, Sink is unchanged.
+func (c *copySearch) useCopy(found api.LogCopy) error {
+	ctx, cancel := context.WithCancelCause(c.ctx)
+	defer cancel(nil)
+	stall := time.AfterFunc(copyAnswerTimeout, func() { cancel(fmt.Errorf("no progress for %v", copyAnswerTimeout)) })
+	defer stall.Stop()
+	sink := cmp.Or[transfer.Sink](c.Sink, anchorSink{c.Mark})
+	options := transfer.FetchOptions{
+		Until: found.Position, VerifyChain: true, MaxWindowBytes: mirroring.MaxWindowBytes,
+		OnProgress: func(_, _ api.Position) { stall.Reset(copyAnswerTimeout) },
+	}
+	for {
+		var carried *link.Link
+		if c.changed.WaitUntil(ctx, func() bool { carried = c.findLink(found.Realm); return carried != nil }) != nil {
+			return context.Cause(ctx)
+		}
+		stream, err := carried.OpenTransfer()
+		if err == nil {
+			err = transfer.Fetch(ctx, &mirroring.LineageConn{ReadWriteCloser: stream}, c.shipper.config.Realm, sink, options)
+		}
+		if err == nil || errors.Is(err, errAnchorMatches) {
+			return nil
+		}
+		if _, isFork := errors.AsType[*transfer.ForkError](err); isFork && sink.End() > c.Mark.Position {
+			return fmt.Errorf("the copy was replaced after position %d", sink.End())
+		}
+		// A transfer notices a failed link before the link is retired.
+		if notify.Sleep(ctx, maxRedialDelay) != nil || !carried.IsRetired() {
+			return err
+		}
+	}
+}
+
+var errAnchorMatches = errors.New("the copy continues the backup")
+
+// anchorSink is a log that ends at mark, and refuses further events with errAnchorMatches.
+type anchorSink struct{ mark event.Mark }
+
+func (anchorSink) AppendBlock([]byte, bool) error { return errAnchorMatches }
+
+func (a anchorSink) End() api.Position { return a.mark.Position }
+
+func (a anchorSink) MarkAt(position api.Position) (event.Mark, error) {
+	if position != a.mark.Position {
+		return event.Mark{}, fmt.Errorf("the copy ends at position %d, before the backup", position)
+	}
+	return a.mark, nil
+}

@@ -1,0 +1,53 @@
+package shipping
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/shipping/link"
+)
+
+func (l *linkSet) acceptLinks() {
+	acceptor := &link.Acceptor{Admit: l.admitRealm, RealmFormat: l.selectAcceptedFormat, Serve: l.serveAccepted}
+	acceptor.Register(l.shipper.config.Links)
+}
+
+func (l *linkSet) admitRealm(realm string) error {
+	if search := l.search.Load(); search != nil && !search.isIgnored(realm) {
+		return nil
+	}
+	if l.shipper.view.Load().AcceptsLinks() && !l.shipper.exporter.AwaitsPolicy() {
+		return nil
+	}
+	if !l.shipper.store.Consensus().Status().Bootstrapped {
+		l.refusedRealms.Store(realm, true)
+	}
+	return fmt.Errorf("node %s is not ready", l.shipper.config.Node)
+}
+
+func (l *linkSet) listRefusedRealms() (realms []string) {
+	for realm := range l.refusedRealms.Range {
+		realms = append(realms, realm.(string))
+	}
+	return realms
+}
+
+// selectAcceptedFormat returns the newest version for a search, whose links concern no peer.
+func (l *linkSet) selectAcceptedFormat() format.Version {
+	if l.search.Load() != nil {
+		return format.Newest
+	}
+	return l.shipper.store.FormatVersion()
+}
+
+func (l *linkSet) serveAccepted(ctx context.Context, accepted *link.Link) {
+	if search := l.search.Load(); search != nil {
+		search.runLink(accepted)
+		return
+	}
+	l.mutex.Lock()
+	l.addLocked(accepted)
+	l.mutex.Unlock()
+	l.runLink(ctx, accepted)
+}

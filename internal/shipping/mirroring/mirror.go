@@ -1,0 +1,58 @@
+package mirroring
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
+)
+
+// Mirror wakes the goroutines that share a replica.Mirror: the coordinator, the
+// origin's writer and indexer, and the sync rounds.
+type Mirror struct {
+	*replica.Mirror
+	set      *Set
+	started  sync.Once
+	indexDue chan struct{}
+	// cancelAttempt is set before the attempt reads its source.
+	cancelAttempt atomic.Pointer[context.CancelFunc]
+}
+
+func (m *Mirror) interruptWriter() {
+	if cancel := m.cancelAttempt.Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
+func (m *Mirror) buildReport() plan.MirrorReport {
+	report, isOutdated := m.BuildReport()
+	if isOutdated {
+		m.interruptWriter()
+	}
+	return report
+}
+
+func (m *Mirror) assignSource(now time.Time, view *plan.View, enabled bool) {
+	hadBacklog := m.HasBacklog.Load()
+	if m.AssignSource(now, view, enabled) {
+		m.interruptWriter()
+		m.set.config.RequestStep()
+	}
+	if hadBacklog && m.NeedsSync(now) {
+		m.requestSync()
+	}
+}
+
+func (m *Mirror) requestSync() { notify.Signal(m.set.syncDue) }
+
+func (m *Mirror) syncLog() error {
+	isBlocked, err := m.Sync(time.Now)
+	if isBlocked {
+		time.AfterFunc(replica.MaxRetryDelay, m.requestSync)
+	}
+	return err
+}

@@ -1,0 +1,346 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/placement"
+)
+
+const (
+	// DefaultMinPlacedEvents is the length from which a mirror is placed in a realm without storage nodes.
+	// A shorter one costs little, and on all nodes it stays readable on any survivor.
+	DefaultMinPlacedEvents = 1 << 18
+	// BacklogSyncInterval separates the syncs of a mirror with a backlog. Each also decodes and hashes a block.
+	BacklogSyncInterval = 2 * time.Second
+	// A node is slow if it takes syncLagTimeout longer than another of its copyset to sync a position. It is then avoided for slowNodeTime.
+	syncLagTimeout = 1500 * time.Millisecond
+	slowNodeTime   = 30 * time.Second
+	// While backlogs arrive, it is avoided for maxSlowNodeTime. It would return as a primary, whose sync lag is always zero.
+	maxSlowNodeTime = 5 * time.Minute
+	// A backlog of minMovedEvents is worth a move to a less busy node, once per minMoveInterval.
+	minMovedEvents  = 500_000
+	minMoveInterval = 3 * time.Second
+	// settleTime is the age from which a copyset without a backlog moves to less loaded nodes, such as new ones.
+	settleTime = 30 * time.Second
+)
+
+// nodeRank orders the candidates for a copyset, best first.
+type nodeRank int
+
+const (
+	rankPreferred nodeRank = iota
+	// rankReserved is that of the leader, and of all voters if there are as many storage nodes.
+	rankReserved
+	rankSlow
+	rankUnusable
+)
+
+// RealmState is the input of a CopysetPlanner besides the View.
+type RealmState struct {
+	Members []api.Member
+	// Epochs is as in Quorum.
+	Epochs map[string]uint64
+	// Origins has the mirrors that may be placed.
+	Origins []Origin
+}
+
+// CopysetChoice gives the next segment of Origin to Nodes.
+type CopysetChoice struct {
+	Origin Origin
+	Nodes  placement.Copyset
+}
+
+// CopysetPlanner chooses, on the leader, the nodes of the open segments. Safety does not depend on it.
+//
+// A first copyset is three neighbors in the ring of members, so there are few distinct ones. Afterwards it
+// changes only for a reason: a node delays the watermark, or another node has less to receive.
+type CopysetPlanner struct {
+	// MinPlacedEvents is 0 for DefaultMinPlacedEvents.
+	MinPlacedEvents api.Position
+
+	probes map[string]*syncProbe
+	// slowAt has the last time at which each avoided node was slow, and usableAt at which each node was usable.
+	slowAt, usableAt map[string]time.Time
+}
+
+// syncProbe times the nodes of one copyset.
+type syncProbe struct {
+	epoch     uint64
+	epochTime time.Time
+	// position had been synced by some node at positionTime.
+	position     api.Position
+	positionTime time.Time
+	hadBacklog   bool
+}
+
+// copysetRound is one call of CopysetPlanner.Step.
+type copysetRound struct {
+	*CopysetPlanner
+	now  time.Time
+	view *View
+	// ring has the members by name.
+	ring  []*candidate
+	nodes map[string]*candidate
+	// areAllHealthy is true if no member is unusable or slow.
+	areAllHealthy bool
+}
+
+type candidate struct {
+	name string
+	rank nodeRank
+	// copyCount counts the node's open segments, primaryCount those of which it is the primary, and backlogCount those of them with a backlog.
+	copyCount, primaryCount, backlogCount int
+}
+
+// Step returns the changes that are due. The caller commits them before the next call.
+func (p *CopysetPlanner) Step(now time.Time, view *View, realm RealmState) (choices []CopysetChoice) {
+	if p.probes == nil {
+		p.probes, p.slowAt, p.usableAt = map[string]*syncProbe{}, map[string]time.Time{}, map[string]time.Time{}
+	}
+	r := &copysetRound{CopysetPlanner: p, now: now, view: view, nodes: map[string]*candidate{}}
+	r.expireSlowNodes(realm.Origins)
+	for _, origin := range realm.Origins {
+		r.detectSlowNodes(origin)
+	}
+	r.rankMembers(realm)
+	for _, origin := range realm.Origins {
+		r.countLoad(origin, origin.Placement.Target().Nodes, 1)
+	}
+	hasStorageNodes := slices.ContainsFunc(realm.Members, func(member api.Member) bool { return member.Storage })
+	for _, origin := range realm.Origins {
+		current := origin.Placement.Target().Nodes
+		if nodes := r.chooseNodes(origin, hasStorageNodes); !slices.Equal(nodes, current) {
+			r.countLoad(origin, current, -1)
+			r.countLoad(origin, nodes, 1)
+			choices = append(choices, CopysetChoice{Origin: origin, Nodes: nodes})
+		}
+	}
+	return choices
+}
+
+func (r *copysetRound) detectSlowNodes(origin Origin) {
+	probe := r.probes[origin.Realm]
+	if probe == nil || probe.epoch != origin.Placement.Epoch {
+		probe = &syncProbe{epoch: origin.Placement.Epoch, epochTime: r.now}
+		r.probes[origin.Realm] = probe
+	}
+	timeout := syncLagTimeout
+	if probe.hadBacklog || r.countPendingEvents(origin) > minBacklogEvents {
+		timeout += BacklogSyncInterval
+		// The remaining nodes are busier for each one that is avoided, and the leader would be the next replacement.
+		timeout *= time.Duration(1 + 2*len(r.slowAt))
+	}
+	var highest api.Position
+	isOverdue, isReached := r.now.Sub(probe.positionTime) > timeout, true
+	for _, node := range origin.Placement.Target().Nodes {
+		report := r.view.FindReport(node)
+		if report == nil {
+			continue
+		}
+		durable := report.findTargetCopy(origin).Durable.Position
+		highest, isReached = max(highest, durable), isReached && durable >= probe.position
+		if isOverdue && durable < probe.position {
+			r.slowAt[node] = r.now
+		}
+	}
+	if isReached || isOverdue {
+		probe.position, probe.positionTime, probe.hadBacklog = highest, r.now, r.countPendingEvents(origin) > minBacklogEvents
+	}
+}
+
+func (r *copysetRound) expireSlowNodes(origins []Origin) {
+	duration := slowNodeTime
+	if slices.ContainsFunc(origins, func(origin Origin) bool { return r.countPendingEvents(origin) >= minMovedEvents }) {
+		duration = maxSlowNodeTime
+	}
+	maps.DeleteFunc(r.slowAt, func(_ string, slowAt time.Time) bool { return r.now.Sub(slowAt) >= duration })
+}
+
+func (r *copysetRound) rankMembers(realm RealmState) {
+	storageSurplus := 0
+	for _, member := range realm.Members {
+		node := &candidate{name: member.Name, rank: r.rankHealth(member.Name, realm.Epochs[member.Name])}
+		r.nodes[member.Name], r.ring = node, append(r.ring, node)
+		if !member.Storage {
+			storageSurplus--
+		} else if node.rank == rankPreferred {
+			storageSurplus++
+		}
+	}
+	for _, member := range realm.Members {
+		if member.Name == r.view.Local.Node || !member.Storage && storageSurplus >= 0 {
+			r.nodes[member.Name].rank = max(r.nodes[member.Name].rank, rankReserved)
+		}
+	}
+	r.areAllHealthy = !slices.ContainsFunc(r.ring, func(node *candidate) bool { return node.rank >= rankSlow })
+	slices.SortFunc(r.ring, func(a, b *candidate) int { return cmp.Compare(a.name, b.name) })
+}
+
+func (r *copysetRound) rankHealth(node string, bootEpoch uint64) nodeRank {
+	report := r.view.FindReport(node)
+	isUsable := report != nil && report.HasQuorum && !report.IsFull && report.BootEpoch >= bootEpoch
+	if isUsable || r.usableAt[node].IsZero() {
+		r.usableAt[node] = r.now
+	}
+	switch {
+	case !isUsable:
+		return rankUnusable
+	case !report.Eligible || !r.slowAt[node].IsZero():
+		return rankSlow
+	}
+	return rankPreferred
+}
+
+// countPendingEvents returns how many events of origin await a watermark.
+func (r *copysetRound) countPendingEvents(origin Origin) api.Position {
+	end := max(origin.Watermark.Position, r.view.FindOfferedEnd(origin.Realm))
+	for _, report := range r.view.Reports {
+		end = max(end, report.findCopy(origin).Durable.Position)
+	}
+	return end - origin.Watermark.Position
+}
+
+func (r *copysetRound) countLoad(origin Origin, nodes placement.Copyset, increment int) {
+	for index, name := range nodes {
+		node := r.nodes[name]
+		if node == nil {
+			continue
+		}
+		node.copyCount += increment
+		if index == 0 {
+			node.primaryCount += increment
+		}
+		if index == 0 && r.countPendingEvents(origin) > minBacklogEvents {
+			node.backlogCount += increment
+		}
+	}
+}
+
+func (r *copysetRound) chooseNodes(origin Origin, hasStorageNodes bool) placement.Copyset {
+	current, pendingCount := origin.Placement.Target().Nodes, r.countPendingEvents(origin)
+	age := r.now.Sub(r.probes[origin.Realm].epochTime)
+	switch {
+	case len(r.ring) <= placement.CopyCount:
+		// A copyset would wait for every member.
+		return nil
+	case len(current) > 0:
+		isMovable := pendingCount >= minMovedEvents && age >= minMoveInterval
+		isSettled := pendingCount <= minBacklogEvents && age >= settleTime && r.areAllHealthy
+		nodes := r.replaceNodes(origin, isMovable || isSettled, pendingCount > 0 || origin.Placement.Next != nil)
+		if isSettled && slices.Equal(nodes, current) && !slices.ContainsFunc(nodes, func(name string) bool { return r.nodes[name] == nil }) {
+			nodes = r.evenOut(nodes)
+		}
+		return r.choosePrimary(origin, nodes, isMovable)
+	case hasStorageNodes && (r.areAllHealthy || age >= settleTime) || origin.Watermark.Position+pendingCount >= cmp.Or(r.MinPlacedEvents, DefaultMinPlacedEvents):
+		return r.chooseFirstCopyset(origin)
+	}
+	return nil
+}
+
+// canReach is false if either node has reported that it does not hear the other.
+func (r *copysetRound) canReach(first, second string) bool {
+	misses := func(node, other string) bool {
+		report := r.view.FindReport(node)
+		return report != nil && r.view.FindReport(other) != nil && slices.Contains(report.Unreachable, other)
+	}
+	return !misses(first, second) && !misses(second, first)
+}
+
+// rankBeside returns the rank of node in a copyset with others.
+func (r *copysetRound) rankBeside(node string, others []string) nodeRank {
+	if r.nodes[node] == nil || slices.ContainsFunc(others, func(other string) bool { return !r.canReach(node, other) }) {
+		return rankUnusable
+	}
+	return r.nodes[node].rank
+}
+
+// findBestNode returns the least node by compare of those that are not in excluded and can work with others, or nil.
+func (r *copysetRound) findBestNode(excluded, others []string, compare func(a, b *candidate) int) (best *candidate) {
+	for _, node := range r.ring {
+		isCandidate := !slices.Contains(excluded, node.name) && r.rankBeside(node.name, others) < rankUnusable
+		if isCandidate && (best == nil || cmp.Or(cmp.Compare(node.rank, best.rank), compare(node, best)) < 0) {
+			best = node
+		}
+	}
+	return best
+}
+
+func comparePrimaryLoads(a, b *candidate) int {
+	return cmp.Or(a.backlogCount-b.backlogCount, a.primaryCount-b.primaryCount)
+}
+
+func (r *copysetRound) chooseFirstCopyset(origin Origin) (nodes placement.Copyset) {
+	carrier := r.view.bestOffers[origin.Realm].link.Node
+	compare := func(a, b *candidate) int {
+		return cmp.Or(comparePrimaryLoads(a, b), compareBools(b.name == carrier, a.name == carrier))
+	}
+	for range placement.CopyCount {
+		node := r.findBestNode(nodes, nodes, compare)
+		if node == nil {
+			return nil
+		}
+		nodes = append(nodes, node.name)
+		compare = func(a, b *candidate) int { return compareBools(a.name < node.name, b.name < node.name) }
+	}
+	return nodes
+}
+
+// replaceNodes returns the target copyset with a better node for each that delays or endangers it.
+func (r *copysetRound) replaceNodes(origin Origin, isMovable, isActive bool) placement.Copyset {
+	nodes := origin.Placement.Target().Nodes
+	byRank := slices.SortedStableFunc(slices.Values(nodes), func(a, b string) int { return cmp.Compare(r.rankBeside(b, nil), r.rankBeside(a, nil)) })
+	for _, name := range byRank {
+		others := slices.DeleteFunc(slices.Clone(nodes), func(other string) bool { return other == name })
+		rank := r.rankBeside(name, others)
+		isDue := isMovable || rank >= rankSlow && isActive || r.nodes[name] == nil || r.now.Sub(r.usableAt[name]) > DefaultLostNodeTimeout
+		if !isDue {
+			continue
+		}
+		best := r.findBestNode(nodes, others, compareCopyCounts)
+		if best != nil && best.rank < rank {
+			nodes = nodes.Replace(name, best.name)
+		}
+	}
+	return nodes
+}
+
+// evenOut replaces the node with the most open segments if another has at least two fewer.
+func (r *copysetRound) evenOut(nodes placement.Copyset) placement.Copyset {
+	busiest := r.nodes[slices.MaxFunc(nodes, func(a, b string) int { return compareCopyCounts(r.nodes[a], r.nodes[b]) })]
+	best := r.findBestNode(nodes, nodes, compareCopyCounts)
+	if best == nil || best.rank > busiest.rank || best.copyCount+2 > busiest.copyCount {
+		return nodes
+	}
+	return nodes.Replace(busiest.name, best.name)
+}
+
+func compareCopyCounts(a, b *candidate) int { return a.copyCount - b.copyCount }
+
+// choosePrimary keeps the primary unless it has left nodes, cannot reach the link, or has two backlogs more than another node.
+func (r *copysetRound) choosePrimary(origin Origin, nodes placement.Copyset, isMovable bool) placement.Copyset {
+	previous, carrier := origin.Placement.Target().Nodes[0], r.view.bestOffers[origin.Realm].link.Node
+	canStay := nodes[0] == previous && r.nodes[previous] != nil && r.canReach(previous, carrier)
+	var excluded []string
+	for _, node := range r.ring {
+		if !isMovable && !slices.Contains(nodes, node.name) && node.name != carrier {
+			excluded = append(excluded, node.name)
+		}
+	}
+	best := r.findBestNode(excluded, append([]string{carrier}, nodes...), func(a, b *candidate) int {
+		isOutside := compareBools(!nodes.Includes(a.name), !nodes.Includes(b.name))
+		if isMovable {
+			return cmp.Or(a.backlogCount-b.backlogCount, isOutside, a.primaryCount-b.primaryCount)
+		}
+		return cmp.Or(isOutside, comparePrimaryLoads(a, b))
+	})
+	if best == nil || canStay && (!isMovable || best.rank > r.nodes[previous].rank || r.nodes[previous].backlogCount < best.backlogCount+2) {
+		return nodes
+	}
+	followers := slices.Clone(nodes)
+	index := max(0, slices.Index(nodes, best.name))
+	return append(placement.Copyset{best.name}, slices.Delete(followers, index, index+1)...)
+}

@@ -1,0 +1,45 @@
+package plan
+
+import "slices"
+
+func (l *LinkReport) isVerified() bool { return l.Open && !l.Unverified }
+
+func (l *LinkReport) isWorking() bool { return !l.Degraded && !l.Suspect }
+
+// HasWorkingOffer reports whether a link other than excluded leads to a running origin.
+func (v *View) HasWorkingOffer(origin string, excluded LinkID) bool {
+	for link := range v.Links() {
+		if link.LinkID != excluded && !link.Degraded && slices.ContainsFunc(link.Offers, func(offer Offer) bool { return offer.Origin == origin && offer.Distance > 0 }) {
+			return true
+		}
+	}
+	return false
+}
+
+// FindDuplicate returns a link to a second realm with the name realm, while the one that continues the mirror is connected.
+func (v *View) FindDuplicate(realm string) (duplicate CarriedLink, found bool) {
+	for _, unverified := range v.unverifiedLinks {
+		if unverified.Realm != realm {
+			continue
+		}
+		// A copy of all disks has the same history ID, so only a conflict tells it from a link whose report is late.
+		conflicts := slices.ContainsFunc(unverified.Offers, func(offer Offer) bool { return offer.Origin == realm && offer.Conflicts })
+		for link := range v.Links() {
+			if link.Realm == realm && link.isVerified() && link.isWorking() && (conflicts || link.History != unverified.History) {
+				return unverified, true
+			}
+		}
+	}
+	return duplicate, false
+}
+
+// MapRejectingRealms returns the set of realms that say over a link that they mirror another history of the local realm.
+func (v *View) MapRejectingRealms() map[string]bool {
+	realms := map[string]bool{}
+	for link := range v.Links() {
+		if link.RejectsHistory {
+			realms[link.Realm] = true
+		}
+	}
+	return realms
+}

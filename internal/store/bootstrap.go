@@ -1,0 +1,82 @@
+package store
+
+import (
+	"context"
+	"math"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
+)
+
+// stagedMarker is the file that says that the logs hold an unfinished restore, and so may be overwritten.
+const stagedMarker = "RESTORING"
+
+// Init bootstraps the realm with an empty log.
+func (s *Store) Init(ctx context.Context) error {
+	return s.runBootstrap(ctx, func(format.Version) error { return s.consensus.Bootstrap(ctx, nil) })
+}
+
+// runBootstrap calls bootstrap if no member holds events, and no other bootstrap is in progress on this node.
+// It passes the highest format version that all members support.
+func (s *Store) runBootstrap(ctx context.Context, bootstrap func(format.Version) error) error {
+	if !s.bootstrapMutex.TryLock() {
+		return api.Errorf(api.CodeUnavailable, "node %s is already running an init or a restore", s.config.Node)
+	}
+	defer s.bootstrapMutex.Unlock()
+	version, err := s.probeInitialMembers(ctx)
+	if err != nil {
+		return err
+	}
+	return bootstrap(version)
+}
+
+// probeInitialMembers returns the highest format version that all members support, or an error
+// if one holds events. That protects the events of nodes that have lost only their Raft
+// state. Consensus sees such nodes as empty, and a new realm would overwrite their logs.
+func (s *Store) probeInitialMembers(ctx context.Context) (format.Version, error) {
+	if s.consensus.Status().RealmID != "" {
+		return 0, api.Errorf(api.CodeFailedPrecondition, "realm %q is already founded", s.config.Realm)
+	}
+	request := probeRequest{logName: s.config.Realm, position: math.MaxUint64}
+	version := format.Newest
+	for _, member := range s.config.Members {
+		var response probeResponse
+		var err error
+		if member.Name == s.config.Node {
+			response, err = s.answerProbe(request)
+		} else {
+			response, err = s.probePeer(ctx, member, request, probeTimeout)
+		}
+		if err != nil {
+			return 0, api.Errorf(api.CodeUnavailable, "every member must be running, but node %s does not answer: %v", member.Name, err)
+		}
+		if response.mark.Position > 0 && !response.isStaged {
+			return 0, api.Errorf(api.CodeFailedPrecondition, "realm %q is already founded: node %s holds %d of its events; to start anew, stop the node and move its data directory away",
+				s.config.Realm, member.Name, response.mark.Position)
+		}
+		version = min(version, response.format)
+	}
+	return version, nil
+}
+
+// unstageOnceBootstrapped removes stagedMarker when the realm is bootstrapped, by whichever node.
+func (s *Store) unstageOnceBootstrapped(ctx context.Context) error {
+	for changed := s.consensus.Changed(); s.consensus.Status().RealmID == ""; changed = s.consensus.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	if !s.isStaged() {
+		return nil
+	}
+	s.wasStaged.Store(true)
+	return s.removeMarker(stagedMarker)
+}
+
+// isStaged is false if stagedMarker is unreadable, so that the logs are not overwritten.
+func (s *Store) isStaged() bool {
+	_, err := s.config.FS.Stamp(s.buildPath(stagedMarker))
+	return err == nil
+}

@@ -1,0 +1,140 @@
+package machine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/archive"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+)
+
+// RestorePoint is a decoded archive.Point.
+type RestorePoint struct {
+	Manifest
+	Logs   []archive.Log
+	reader *archive.Reader
+}
+
+// ListRestorePoints returns the latest point of each history of realm, or of all realms if that is empty.
+func ListRestorePoints(reader *archive.Reader, realm string) ([]RestorePoint, error) {
+	listed, err := reader.ListPoints(realm)
+	points := make([]RestorePoint, len(listed))
+	for index := 0; err == nil && index < len(listed); index++ {
+		points[index] = RestorePoint{Logs: listed[index].Logs, reader: reader}
+		points[index].Manifest, err = DecodeManifest(listed[index].State)
+	}
+	return points, err
+}
+
+func (p RestorePoint) lineage() Lineage { return p.state.archive.findLog(p.Realm).Lineage }
+
+// HistoryID returns the history that has written the point.
+func (p RestorePoint) HistoryID() api.HistoryID { return p.lineage().HistoryID() }
+
+// continues reports whether p is of a history that was restored with all events of earlier.
+func (p RestorePoint) continues(earlier RestorePoint) bool {
+	lineage := p.lineage()
+	index := slices.IndexFunc(lineage, func(incarnation Incarnation) bool { return incarnation.HistoryID() == earlier.HistoryID() })
+	if index < 0 || index+1 == len(lineage) || lineage[index+1].Parent.Position < earlier.OwnMark.Position {
+		return false
+	}
+	hasMark, _ := p.HasMark(MergeLogName, earlier.MergeMark)
+	return hasMark
+}
+
+// ChooseRestorePoint returns the point of history or, for api.CurrentHistory, the only one that no other continues.
+func ChooseRestorePoint(points []RestorePoint, history api.HistoryID) (RestorePoint, error) {
+	candidates := slices.DeleteFunc(slices.Clone(points), func(point RestorePoint) bool {
+		if history != api.CurrentHistory {
+			return point.HistoryID() != history
+		}
+		return slices.ContainsFunc(points, func(later RestorePoint) bool { return later.continues(point) })
+	})
+	if len(candidates) == 0 {
+		return RestorePoint{}, api.Errorf(api.CodeNotFound, "the archive has no restore point of this realm with history %s", history)
+	}
+	if len(candidates) == 1 {
+		return candidates[0], nil
+	}
+	var descriptions []string
+	for _, point := range candidates {
+		descriptions = append(descriptions, fmt.Sprintf("%s (%s at position %d, %s)", point.HistoryID(), point.Realm, point.OwnMark.Position, point.CommitTime().Format(time.RFC3339)))
+	}
+	return RestorePoint{}, api.Errorf(api.CodeFailedPrecondition, "the archive has several histories; choose one with --from-archive and --history: %s", strings.Join(descriptions, ", "))
+}
+
+// HasMark reports whether the log with the given Log.PeerName has mark.
+func (p RestorePoint) HasMark(logName string, mark event.Mark) (bool, error) {
+	log, err := p.reader.LoadLog(archive.FindLog(p.Logs, logName))
+	if err != nil || log.End() < mark.Position {
+		return false, err
+	}
+	archived, err := log.MarkAt(mark.Position)
+	return err == nil && archived == mark, err
+}
+
+// HasMirror reports whether the point has a mirror of origin.
+func (p RestorePoint) HasMirror(origin string) bool { return p.state.findHistory(origin) >= 0 }
+
+// PlanMirrorBackup returns the manifest and the log of a backup of origin, for which HasMirror must be true.
+func (p RestorePoint) PlanMirrorBackup(origin string) (Manifest, *indexedlog.Log, error) {
+	history := &p.state.histories[p.state.findHistory(origin)]
+	log, err := p.reader.LoadLog(archive.FindLog(p.Logs, history.LogName()))
+	if err == nil {
+		err = checkRestorable(log, origin, history.Watermark.Position)
+	}
+	if err != nil {
+		return Manifest{}, nil, err
+	}
+	last, err := readEvent(log, history.Watermark.Position)
+	manifest, checkpointErr := NewManifest(history.Realm, history.Watermark, last.Time).withLatestCheckpoint(log)
+	return manifest, log, cmp.Or(err, checkpointErr)
+}
+
+// AddRestorePoint replaces AddBlock for the Staging of the manifest of point. Of each mirror and the merge log it downloads only the events
+// after the last segment. It calls runAll with the count of logs and a function that stages one, which may run concurrently.
+func (s *Staging) AddRestorePoint(point RestorePoint, runAll func(count int, stage func(logIndex int) error) error) error {
+	s.IsFullBackup = true
+	state := &s.manifest.state
+	state.histories = slices.Clone(state.histories)
+	state.archive.mergeFloor = state.archive.findLog(MergeLogName).Catalog.End
+	starts := []event.Mark{s.manifest.Floor(), state.archive.mergeFloor}
+	for index := range state.histories {
+		history := &state.histories[index]
+		state.releasePrefix(history, state.findReleasableEnd(history))
+		starts = append(starts, history.Placement.Released())
+	}
+	marks := s.manifest.Marks()
+	return runAll(len(s.logs), func(logIndex int) error {
+		return s.downloadLog(point, s.logs[logIndex], starts[logIndex], marks[logIndex])
+	})
+}
+
+// downloadLog replaces the content of target with the archived events from the block boundary start to end.
+func (s *Staging) downloadLog(point RestorePoint, target Log, start, end event.Mark) error {
+	source, err := point.reader.LoadLog(archive.FindLog(point.Logs, target.PeerName))
+	if err != nil {
+		return err
+	}
+	log := target.Writable()
+	err = s.runStep(func() error { return log.Truncate(0) })
+	if err == nil && start.Position > 0 {
+		err = s.runStep(func() error { return log.SkipTo(start) })
+	}
+	for blocks := []byte(nil); err == nil && log.End() < end.Position; {
+		blocks, _, err = source.Export(blocks[:0], eventlog.Range{First: log.End() + 1, Last: end.Position}, eventlog.MaxFetchBytes)
+		if err == nil {
+			err = s.runStep(func() error { return log.AppendBlock(blocks, true) })
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return checkReaches(target.Name, log, end)
+}

@@ -1,0 +1,137 @@
+package machine_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/archive"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
+)
+
+type archivedRealm struct {
+	*machinetest.Node
+	t       *testing.T
+	fs      vfs.FS
+	site    *machinetest.Node
+	objects *objectstoretest.Memory
+}
+
+// openNode replaces the node with one on fs, which fetches from the previous one.
+func (r *archivedRealm) openNode(fs vfs.FS) {
+	peer, resources := r.Node, indexedlog.NewResources(indexedlog.ResourceOptions{SegmentBytes: 1})
+	r.fs, r.Node = fs, machinetest.Open(r.t, machine.Config{
+		FS: fs, Realm: "hq", Resources: resources,
+		Archive: archive.NewReader(r.t.Context(), archive.ReaderConfig{Store: r.objects, Resources: resources, CacheBytes: 1 << 20}),
+		Fetch: func(_ context.Context, name string, sink transfer.Sink, target event.Mark) error {
+			log, err := peer.FindLog(name)
+			require.NoError(r.t, err)
+			return machinetest.CopyLog(log, sink, target.Position)
+		},
+	})
+}
+
+// mirrorAndDelete adds one merge record for each of eventCount events, and deletes all that it can.
+func (r *archivedRealm) mirrorAndDelete(eventCount int) (events []api.Event, manifest []byte) {
+	for range eventCount {
+		r.Mirror(r.site, r.ReadablePosition("site")+1)
+	}
+	events = r.Replay(api.ReadEventsRequest{})
+	history, err := r.View().ReadOwnHistory()
+	require.NoError(r.t, err)
+	command, err := r.View().UploadToArchive(r.t.Context(), archive.NewWriter(archive.WriterConfig{
+		Reader: archive.NewReader(r.t.Context(), archive.ReaderConfig{Store: r.objects}), Realm: "hq", History: history, SegmentBytes: 1, Concurrency: 1,
+		RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: func(context.Context, int) error { return nil },
+	}), 0)
+	require.NoError(r.t, err)
+	for found := true; found; {
+		r.Commit(command)
+		var release machine.Release
+		release, found = r.View().PlanRelease(r.t.Context(), machine.ReleaseRequest{NeedsSpace: true, Failures: map[string]error{}})
+		command = release.Command
+	}
+	manifest = r.SaveCheckpoint()
+	require.NoError(r.t, errors.Join(r.DropReleased(), r.DropDeletedFiles()))
+	r.requireDeleted(machine.MergeLogName, "site")
+	return events, manifest
+}
+
+func (r *archivedRealm) requireDeleted(logNames ...string) {
+	for _, name := range logNames {
+		log, err := r.FindLog(name)
+		require.NoError(r.t, err)
+		last, isAbsent := log.FindExtentEnd(1)
+		require.True(r.t, isAbsent && last+1024 >= log.End(), "log %s lacks %v of %d", name, log.ListAbsent(), log.End())
+	}
+}
+
+func newArchivedRealm(t *testing.T) *archivedRealm {
+	t.Parallel()
+	r := &archivedRealm{t: t, site: machinetest.NewRealm(t, "site", 4000), objects: new(objectstoretest.Memory)}
+	r.openNode(vfs.NewMemory())
+	r.Commit()
+	return r
+}
+
+func TestReleaseOfEventsThatAreNotArchivedHasNoEffect(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.mirrorAndDelete(1200)
+	r.Mirror(r.site, 3000)
+	r.Commit(machine.EncodeRelease("site.0", r.site.ReadMark(2048)))
+	origin, _ := r.View().Origin("site")
+	require.EqualValues(t, 1024, origin.Placement.Released().Position)
+}
+
+func TestEmptyNodeSkipsTheReleasedMergeRecords(t *testing.T) {
+	r := newArchivedRealm(t)
+	expected, manifest := r.mirrorAndDelete(1700)
+	r.openNode(vfs.NewMemory())
+	require.NoError(t, r.Install(t.Context(), manifest))
+	r.Receive(r.site, 1700)
+	r.requireDeleted(machine.MergeLogName, "site")
+	require.Equal(t, expected, r.Replay(api.ReadEventsRequest{}))
+}
+
+func TestRestoredRealmReadsItsLocalEventsWhileTheArchiveIsUnreachable(t *testing.T) {
+	r := newArchivedRealm(t)
+	original, _ := r.mirrorAndDelete(1200)
+	points, err := machine.ListRestorePoints(archive.NewReader(t.Context(), archive.ReaderConfig{Store: r.objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{})}), "hq")
+	require.NoError(t, err)
+	r.openNode(vfs.NewMemory())
+	staging, err := r.StartStaging(points[0].Manifest)
+	require.NoError(t, err)
+	require.NoError(t, staging.AddRestorePoint(points[0], func(count int, stage func(int) error) (err error) {
+		for index := range count {
+			err = errors.Join(err, stage(index))
+		}
+		return err
+	}))
+	restored, _, err := staging.Finish("restored", "")
+	require.NoError(t, err)
+	require.NoError(t, r.Install(t.Context(), restored.Encode()))
+	r.requireDeleted(machine.MergeLogName, "site")
+	require.Equal(t, original, r.Replay(api.ReadEventsRequest{})[:len(original)])
+
+	expected, manifest := r.mirrorAndDelete(1700)
+	require.Len(t, expected, len(original)+1701)
+	mirror, err := r.MirrorLog("site")
+	require.NoError(t, err)
+	_, err = mirror.Sync()
+	require.NoError(t, errors.Join(err, r.Close()))
+	r.objects.Intercept = func(_, key string, _ func() error) error { return errors.New("unreachable: " + key) }
+	r.openNode(r.fs)
+	require.NoError(t, r.Restore(manifest))
+	recent := expected[len(expected)-200:]
+	require.Equal(t, recent[1:], r.Replay(api.ReadEventsRequest{After: recent[0].Cursor, History: api.CurrentHistory}))
+	r.objects.Intercept = nil
+	require.Equal(t, expected, r.Replay(api.ReadEventsRequest{}))
+}

@@ -1,0 +1,186 @@
+package machine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
+	"github.com/kolvana/realmlog/internal/store/mergelog"
+)
+
+// mergedReplay reads one page of the merged order. It translates between the start that the
+// reader has given, and the index and the position of each origin after which a merger starts.
+type mergedReplay struct {
+	view    *View
+	order   *mergelog.Order
+	request api.ReadEventsRequest
+	token   history.Token
+	cursors *cursorEncoding
+}
+
+func (r *mergedReplay) readPage(maxBytes int) (api.EventPage, error) {
+	if err := r.resolveStart(); err != nil {
+		return api.EventPage{}, err
+	}
+	page, err := r.mergeEvents(maxBytes)
+	// A check before the read could be provisional for a mirror that grows during it.
+	err = cmp.Or(r.checkPoints(), err)
+	if err == nil {
+		page.History, err = r.view.ReadOwnHistory()
+	}
+	if err != nil {
+		return api.EventPage{}, err
+	}
+	if page.Cursor > r.order.End() && r.request.History == api.CurrentHistory {
+		page.History = api.CurrentHistory // The reader still waits for a future cursor.
+	}
+	err = r.view.finishPage(&page, &r.request, r.cursors, &r.token)
+	return page, err
+}
+
+// resolveStart replaces request.After with its index.
+func (r *mergedReplay) resolveStart() (err error) {
+	r.token, err = r.view.unpackToken(&r.request)
+	if err != nil {
+		return err
+	}
+	r.cursors, err = r.view.loadMergedCursors()
+	if err != nil {
+		return err
+	}
+	index, laterAbandoned, err := r.decodeAfter()
+	if isInvalidHint(&r.request, err) {
+		index, err = 0, nil
+	}
+	if err == nil && r.request.Token == "" && index > 0 {
+		err = r.derivePoints(index, laterAbandoned)
+		r.token.IsBare = index > r.order.End()
+	}
+	if r.request.Backward {
+		r.token.Points = nil
+	}
+	r.request.After = index
+	return err
+}
+
+func (r *mergedReplay) decodeAfter() (index api.Cursor, laterAbandoned []abandonedRange, err error) {
+	request := &r.request
+	isCurrent := request.History == api.CurrentHistory
+	if request.After == 0 || isCurrent && request.After < minOffsetStep {
+		return request.After, nil, nil
+	}
+	// The cursor itself tells the restores of a realm apart, but not its inits.
+	own, _ := r.view.openSource(r.view.machine.realm) // The own log is always open.
+	if history.IsSpecific(request.History) {
+		shared, err := r.view.findSharedPrefixOf(&own, request.History)
+		if err != nil || !shared.isKnown {
+			return 0, nil, cmp.Or[error](err, shared.newLostError("the cursor", 0))
+		}
+	}
+	return r.cursors.decodeAfter(r.view, request, &r.token, r.order.End(), !request.Stale && !isCurrent)
+}
+
+// derivePoints gives the token the last event of each origin up to index.
+// It fails if the reader has received an event of laterAbandoned.
+func (r *mergedReplay) derivePoints(index api.Cursor, laterAbandoned []abandonedRange) error {
+	counts, err := r.order.CountsAt(min(index, r.order.End()))
+	for id := mergelog.OwnSource; err == nil && int(id) < len(counts); id++ {
+		realm, base := r.view.describeSource(id)
+		if counts.Of(id) == 0 || !r.request.Filter.SelectsRealm(realm) {
+			continue
+		}
+		last := base + api.Position(counts.Of(id))
+		r.token.SetPoint(history.Point{Realm: realm, Position: min(last, r.findMergedEnd(id))})
+		for _, abandoned := range laterAbandoned {
+			if abandoned.Realm == realm && int(id-firstMirrorIndex) <= abandoned.archiveIndex {
+				err = cmp.Or(err, r.view.checkNoneReceived(&r.request, abandoned, min(last, r.findEndBefore(id, abandoned.successorIndex))))
+			}
+		}
+	}
+	return err
+}
+
+// describeSource returns the origin of source id, and the position before its first merged event.
+func (v *View) describeSource(id mergelog.Source) (realm string, base api.Position) {
+	if id == mergelog.OwnSource {
+		return v.machine.realm, 0
+	}
+	mirrored := &v.state.histories[id-firstMirrorIndex]
+	return mirrored.Realm, mirrored.Base.Position
+}
+
+func (v *View) openMergedSource(id mergelog.Source) (source, error) {
+	if id == mergelog.OwnSource {
+		return v.openSource(v.machine.realm)
+	}
+	return v.openHistory(&v.state.histories[id-firstMirrorIndex])
+}
+
+// findMergedEnd returns the last position of source id that is not abandoned.
+func (r *mergedReplay) findMergedEnd(id mergelog.Source) api.Position {
+	return r.findEndBefore(id, len(r.view.state.histories))
+}
+
+// findEndBefore is findMergedEnd without the forks that state.histories[limit:] have resolved.
+func (r *mergedReplay) findEndBefore(id mergelog.Source, limit int) api.Position {
+	end := history.Unbounded
+	for _, abandoned := range r.cursors.abandoned {
+		realm, _ := r.view.describeSource(id)
+		if abandoned.Realm == realm && int(id-firstMirrorIndex) < abandoned.successorIndex && abandoned.successorIndex < limit {
+			end = min(end, abandoned.First-1)
+		}
+	}
+	return end
+}
+
+// checkPoints checks each point of the token against the last log of its origin that has merged events.
+func (r *mergedReplay) checkPoints() error {
+	prefixes, err := r.listUnverifiedPoints()
+	if err != nil {
+		return err
+	}
+	r.view.preloadLineages(slices.Clone(prefixes))
+	for _, prefix := range prefixes {
+		point := r.token.FindPoint(prefix.found.realm)
+		err := r.view.checkPoint(&prefix.found, point, r.request.Stale)
+		if err == nil {
+			err = r.view.bindPoint(&r.token, &prefix.found, point)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listUnverifiedPoints opens the log of each point that no cached lineage confirms.
+func (r *mergedReplay) listUnverifiedPoints() (prefixes []logPrefix, _ error) {
+	cache, err := r.view.loadReadCache()
+	if err != nil {
+		return nil, err
+	}
+	histories := r.view.state.histories
+	replacedRealms := map[string]bool{}
+	for id := mergelog.Source(len(histories)); id >= mergelog.OwnSource && len(r.token.Points) > 0; id-- {
+		realm, _ := r.view.describeSource(id)
+		point := r.token.FindPoint(realm)
+		if point.Position == 0 || replacedRealms[realm] || id != mergelog.OwnSource && !histories[id-firstMirrorIndex].hasDiverged() {
+			continue
+		}
+		if checked := cache.checkedLineages[id].Load(); checked != nil && checked.confirmsPoint(point) {
+			continue
+		}
+		found, err := r.view.openMergedSource(id)
+		if err != nil {
+			return nil, err
+		}
+		prefixes = append(prefixes, logPrefix{found, point.Position})
+		if found.number > 0 {
+			replacedRealms[realm] = true
+		} else if id != mergelog.OwnSource {
+			cache.checkedLineages[id].Store(cache.findLineage(&found))
+		}
+	}
+	return prefixes, nil
+}

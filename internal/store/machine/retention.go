@@ -1,0 +1,87 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kolvana/realmlog/internal/log/archive"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+)
+
+// Release is a command that lets all nodes delete one archived segment.
+type Release struct {
+	Command []byte
+	// LocalBytes estimates the space that it frees on this node.
+	LocalBytes int64
+}
+
+// ReleaseRequest selects the segments that may be released.
+type ReleaseRequest struct {
+	// NeedsSpace selects those of the logs of which this node stores an archived part.
+	NeedsSpace bool
+	// ExpiredAge selects those that were uploaded before this ArchiveAge.
+	ExpiredAge time.Duration
+	// Failures has the errors of the logs to leave out. PlanRelease adds to it.
+	Failures map[string]error
+}
+
+// PlanRelease returns the release of the oldest selected segment, once it has read and verified that in the archive.
+// It requires Config.Archive.
+func (v *View) PlanRelease(ctx context.Context, request ReleaseRequest) (_ Release, found bool) {
+	for ctx.Err() == nil {
+		log, segment := v.findOldestSegment(request)
+		if log.PeerName == "" {
+			break
+		}
+		if err := v.machine.config.Archive.VerifySegment(ctx, segment, log.Events, log.Indexed != nil); err != nil {
+			request.Failures[log.PeerName] = err
+			continue
+		}
+		release := Release{Command: EncodeRelease(log.PeerName, segment.End)}
+		if log.Events.IsLocal(segment.Range()) {
+			release.LocalBytes = segment.Bytes
+		}
+		return release, true
+	}
+	return Release{}, false
+}
+
+func (v *View) findOldestSegment(request ReleaseRequest) (oldestLog Log, oldest archive.Entry) {
+	logs, _ := v.OpenLogs() // The repair loop reports a log that cannot be opened.
+	for _, log := range logs {
+		releasable := v.state.findReleasable(log)
+		if releasable.First > releasable.Last || request.Failures[log.PeerName] != nil {
+			continue
+		}
+		catalog, first := v.ArchivedLog(log.PeerName).Catalog, releasable.First
+		segment, err := v.machine.config.Archive.FindSegment(catalog, first)
+		if err != nil {
+			request.Failures[log.PeerName] = err
+			continue
+		}
+		extentEnd, isAbsent := log.Events.FindExtentEnd(first)
+		storesPart := first <= log.Events.End() && (!isAbsent || extentEnd < catalog.End.Position)
+		if (request.NeedsSpace && storesPart || segment.Age < request.ExpiredAge) && (oldestLog.PeerName == "" || segment.Age < oldest.Age) {
+			oldestLog, oldest = log, segment
+		}
+	}
+	return oldestLog, oldest
+}
+
+// DropReleased deletes this node's files of the released prefixes of mirrors.
+func (m *Machine) DropReleased() error {
+	logs, err := m.View().OpenLogs()
+	for _, log := range logs {
+		if log.History == nil {
+			continue
+		}
+		released := eventlog.Range{First: 1, Last: log.History.Placement.Released().Position}
+		// A copy that is not verified that far is truncated, and skips the prefix instead.
+		_, check, _ := m.CheckHistory(log.History)
+		if check.Readable > released.Last && log.Events.CanDrop(released) {
+			err = errors.Join(err, log.Indexed.Drop(released))
+		}
+	}
+	return err
+}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/backup"
+	"github.com/kolvana/realmlog/internal/store/machine"
+)
+
+// downloadConcurrency hides the latency of the store. Each download holds up to one segment in memory.
+const downloadConcurrency = 8
+
+func runDownloads(count int, download func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(downloadConcurrency)
+	for index := range count {
+		group.Go(func() error { return download(index) })
+	}
+	return group.Wait()
+}
+
+func newPointSource(point machine.RestorePoint) restoreSource {
+	return restoreSource{
+		Header: backup.Header{Manifest: point.Manifest, IsFull: true}, isArchive: true,
+		addEvents: func(staging *machine.Staging) error { return staging.AddRestorePoint(point, runDownloads) },
+	}
+}
+
+func (s *Store) openRestorePoint(history api.HistoryID) (restoreSource, error) {
+	if s.archive == nil {
+		return restoreSource{}, api.Errorf(api.CodeFailedPrecondition, "the configuration of node %s has no archive.url", s.config.Node)
+	}
+	points, err := machine.ListRestorePoints(s.archive, s.config.Realm)
+	if err != nil {
+		return restoreSource{}, api.AsError(err, api.CodeUnavailable)
+	}
+	point, err := machine.ChooseRestorePoint(points, history)
+	return newPointSource(point), err
+}
+
+// preferArchive returns the restore point that continues file, or else file. Sites may have deleted what only the archive has.
+func (s *Store) preferArchive(file restoreSource) (restoreSource, error) {
+	points, err := machine.ListRestorePoints(s.archive, s.config.Realm)
+	var later []machine.RestorePoint
+	for index := 0; err == nil && index < len(points); index++ {
+		var continues bool
+		continues, err = points[index].HasMark(s.config.Realm, file.Manifest.OwnMark)
+		if continues {
+			continues, err = points[index].HasMark(machine.MergeLogName, file.Manifest.MergeMark)
+		}
+		if continues {
+			later = append(later, points[index])
+		}
+	}
+	switch {
+	case err != nil:
+		return file, api.Errorf(api.CodeUnavailable, "cannot read the archive, which may have later events; repeat the restore, or pass --ignore-copies '*': %v", err)
+	case len(later) > 0:
+		point, err := machine.ChooseRestorePoint(later, api.CurrentHistory)
+		return newPointSource(point), err
+	case !file.IsFull && slices.ContainsFunc(points, func(point machine.RestorePoint) bool { return point.MirrorCount() > 0 }):
+		return file, api.Errorf(api.CodeFailedPrecondition, "the archive has mirrors, and this source has none; use --from-archive, or pass --ignore-copies '*'")
+	}
+	return file, nil
+}
+
+// maxVerifiedSegments of each log keep the cost of Verify independent of the size of the archive.
+const maxVerifiedSegments = 256
+
+// verifyArchive reads the realm's latest restore point, if this node leads.
+func (s *Store) verifyArchive(ctx context.Context) error {
+	if s.archive == nil || s.findLeadingTerm() == 0 {
+		return nil
+	}
+	view := s.machine.View()
+	history, err := view.ReadOwnHistory()
+	if err != nil {
+		return err
+	}
+	point, err := s.archive.LoadPoint(ctx, s.config.Realm, history)
+	if err != nil {
+		return err
+	}
+	if len(point.Logs) == 0 && view.ArchivedLog(s.config.Realm).Lineage.HistoryID() == history {
+		return api.Errorf(api.CodeNotFound, "the manifest of history %s is missing", history)
+	}
+	return s.archive.Verify(ctx, point.Logs, maxVerifiedSegments, s.paceUpload)
+}

@@ -1,0 +1,25 @@
+package store
+
+import (
+	"context"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/store/machine"
+)
+
+// RetireRealm implements api.Maintenance.
+func (s *Store) RetireRealm(ctx context.Context, request api.RetireRequest) (api.Retirement, error) {
+	retirement := api.Retirement{Realm: request.Realm, Retired: !request.Undo}
+	err := s.readOnce(ctx, false, func(view *machine.View) error {
+		origin, isMirrored := view.Origin(request.Realm)
+		if !isMirrored {
+			return api.Errorf(api.CodeUnknownRealm, "realm %.80q is not mirrored here; `realmlog status` lists the mirrors", request.Realm)
+		}
+		retirement.Position = origin.Watermark.Position
+		return nil
+	})
+	if err == nil {
+		err = s.commit(ctx, machine.EncodeRetirement(request.Realm, retirement.Retired))
+	}
+	return retirement, err
+}

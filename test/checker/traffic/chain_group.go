@@ -1,0 +1,56 @@
+package traffic
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/test/checker"
+)
+
+// followGroup is the only member of a consumer group. It reacts to a refusal as its message says: it confirms a restore, or resets the group.
+func (r *chainReader) followGroup(ctx context.Context, shardBy api.ShardKey) error {
+	name := fmt.Sprint("reader-", r.index)
+	err := r.runGroupMember(ctx, name, shardBy)
+	refusal, isAPIError := errors.AsType[*api.Error](err)
+	if !isAPIError || refusal.Code != api.CodeFailedPrecondition {
+		return err
+	}
+	if strings.Contains(refusal.Message, "in which this member joined") {
+		return nil // The next member has no state, and must be refused too.
+	}
+	r.recordStep(checker.ReaderStep{Error: refusal, KeptCount: new(0)})
+	if match := confirmationPattern.FindStringSubmatch(refusal.Message); match != nil {
+		return r.consumer.confirmedHistory.UnmarshalText([]byte(match[1]))
+	}
+	// A further restore may have lost the group.
+	if _, err := client.ResetGroup(ctx, r.local.client, name, api.ResetToSaved, false); api.CodeOf(err) != api.CodeNotFound {
+		return err
+	}
+	return nil
+}
+
+func (r *chainReader) runGroupMember(ctx context.Context, name string, shardBy api.ShardKey) error {
+	request := r.buildRequest()
+	member, err := client.JoinGroup(ctx, r.local.client, name, client.GroupOptions{
+		GroupSettings: api.GroupSettings{Types: request.Filter.Types, ShardBy: shardBy, ShardCount: 8, LeaseTimeout: api.Duration(2 * time.Second)},
+		History:       r.consumer.confirmedHistory, Wait: true, Limit: request.Limit,
+	})
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	r.consumer.confirmedHistory = 0
+	for page, err := range member.ReadPages(ctx) {
+		if err != nil {
+			return err
+		}
+		r.recordEvents(page.Events)
+		member.Acknowledge(page.Events[len(page.Events)-1])
+	}
+	return nil
+}

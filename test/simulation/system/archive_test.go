@@ -1,0 +1,139 @@
+package system
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/archive"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/test/simulation"
+)
+
+var errStoreFailed = errors.New("the object store has failed")
+
+// enableArchive gives r a store that refuses some requests and loses the answers to others, and a budget that keeps nothing.
+func (r *realm) enableArchive() {
+	failureProbability := simulation.DrawItem(r.Scheduler, 0, 0.02)
+	r.objects = &objectstoretest.Memory{Intercept: func(_, _ string, run func() error) error {
+		if !r.fleet.DrawBool(failureProbability) {
+			return run()
+		}
+		if r.fleet.DrawBool(0.5) {
+			_ = run()
+		}
+		r.fleet.counts["archive/failed_requests"]++
+		return errStoreFailed
+	}}
+}
+
+func (r *realm) newArchiveReader() *archive.Reader {
+	if r.objects == nil {
+		return nil
+	}
+	return archive.NewReader(context.Background(), archive.ReaderConfig{Store: r.objects, Resources: indexedlog.NewResources(r.resources), CacheBytes: 1 << 20})
+}
+
+func skipPacing(context.Context, int) error { return nil }
+
+// startArchiver lets a node upload long after it has lost the leadership, and commit the result later still.
+func (s *server) startArchiver() {
+	if s.realm.objects == nil {
+		return
+	}
+	var writer *archive.Writer
+	upload := func(view *machine.View) {
+		history, err := view.ReadOwnHistory()
+		if err != nil {
+			return
+		}
+		if writer == nil {
+			writer = archive.NewWriter(archive.WriterConfig{
+				Reader: s.realm.newArchiveReader(), Realm: s.realm.name, History: history, SegmentBytes: 1, Concurrency: 1,
+				RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: skipPacing,
+			})
+		}
+		if command, _ := view.UploadToArchive(context.Background(), writer, s.Now()); command != nil {
+			s.schedule(s.DrawDuration(time.Second), func() { s.proposeCommand(command, ignoreAnswer) })
+		}
+		_ = writer.Clean(context.Background())
+	}
+	s.repeat(time.Second, func() {
+		if s.node.Status().State == api.StateLeader || s.DrawBool(0.05) {
+			s.admitRead(false, upload)
+		}
+	})
+	s.repeat(maintenanceInterval, s.deleteArchived)
+}
+
+func (s *server) deleteArchived() {
+	if !s.node.Status().Confirmed {
+		return
+	}
+	if release, found := s.View().PlanRelease(context.Background(), machine.ReleaseRequest{NeedsSpace: true, Failures: map[string]error{}}); found {
+		s.counts["archive/releases"]++
+		s.proposeCommand(release.Command, ignoreAnswer)
+	}
+	_ = s.DropReleased() // As in production, a failed step is repeated later.
+}
+
+// requireCompleteArchive compares the last restore point with the histories of the origins.
+func (r *realm) requireCompleteArchive() {
+	t := r.fleet.t
+	r.objects.Intercept = nil
+	r.fleet.RunFor(3 * time.Second)
+	reader := r.newArchiveReader()
+	points, err := machine.ListRestorePoints(reader, r.name)
+	require.NoError(t, err)
+	require.Len(t, points, 1)
+	require.NoError(t, reader.Verify(t.Context(), points[0].Logs, math.MaxInt, skipPacing))
+	for _, site := range r.fleet.realms[1:] {
+		log, err := reader.LoadLog(archive.FindLog(points[0].Logs, machine.Origin{Realm: site.name}.LogName()))
+		require.NoError(t, err)
+		require.Positive(t, log.End())
+		for page := (indexedlog.RangePage{}); !page.Done; {
+			page, err = log.ReadRange(indexedlog.RangeRequest{First: page.Next, Last: log.End()})
+			require.NoError(t, err)
+			for _, stored := range page.Events {
+				site.history.checkEvent("archive", stored)
+			}
+		}
+	}
+}
+
+func runArchivedFaults(t *testing.T, seed uint64) *fleet {
+	f := newFleet(t, seed)
+	headquarters := f.addPlacedRealms(simulation.DrawItem(f.Scheduler, 3, 3, 5))
+	headquarters.enableArchive()
+	// Blocks are the unit of deletion.
+	for range 100 {
+		site := simulation.DrawItem(f.Scheduler, f.realms[1:]...)
+		f.After(5*time.Second+f.DrawDuration(time.Minute), func() { site.sendAppend(site.newAppend(blockBytes), clientTimeout, ignoreAnswer) })
+	}
+	f.runFaultPhases()
+	headquarters.requireCompleteArchive()
+	return f
+}
+
+func TestArchivedMirrorsSurviveRandomFaults(t *testing.T) {
+	simulation.RunSeeds(t, 8, func(t *testing.T, seed uint64) { runArchivedFaults(t, seed) })
+}
+
+func TestArchivedRunsReachEveryMechanism(t *testing.T) {
+	t.Parallel()
+	missing := []string{"releases", "failed_requests"}
+	for seed := uint64(1); seed <= 20 && len(missing) > 0; seed++ {
+		counts := runArchivedFaults(t, seed).counts
+		t.Log("releases:", counts["archive/releases"])
+		missing = slices.DeleteFunc(missing, func(name string) bool { return counts["archive/"+name] > 0 })
+	}
+	require.Empty(t, missing)
+}
