@@ -1,6 +1,10 @@
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 NESTED_MODULES := $(dir $(wildcard benchmarks/*/go.mod examples/*/go.mod experiments/*/go.mod))
 
+# By default, the race detector remaps the shadow memory of each allocation above 64 KiB. In a virtual machine,
+# the resulting page faults take most of the time of tests with large events. This setting overwrites it instead.
+export GORACE ?= clear_shadow_mmap_threshold=67108864
+
 .PHONY: build
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/realmlog ./cmd/realmlog

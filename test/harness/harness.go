@@ -31,8 +31,9 @@ import (
 // Timeout bounds the start of a fleet and each wait. It allows for the race detector on a loaded host.
 const Timeout = 2 * time.Minute
 
-// raceEnvironment removes the second that a race-enabled process waits before it exits.
-const raceEnvironment = "GORACE=atexit_sleep_ms=0"
+// raceEnvironment removes the second that a race-enabled process waits before it exits, and
+// keeps it from remapping its shadow memory for each large allocation, like GORACE in the Makefile.
+const raceEnvironment = "GORACE=atexit_sleep_ms=0 clear_shadow_mmap_threshold=67108864"
 
 // invalidEndpointEnvironment makes an s3:// URL an error, instead of a request to AWS, unless the test names its own server.
 const invalidEndpointEnvironment = "AWS_ENDPOINT_URL_S3=none"
