@@ -24,13 +24,15 @@ const (
 var errPipeClosed = errors.New("the reader has closed the pipe, so the consumer will print its last events again; " +
 	"read the output until EOF, and use --limit instead of head to consume a fixed count")
 
-// pipeOutput delays the acknowledgements of a consumer that prints into a pipe.
+// pipeOutput delays the acknowledgements of a consumer that prints into a pipe or a socket.
 //
 // A write only fills the pipe's buffer, and a reader such as head reads more than it uses
 // and then exits. So a page is acknowledged once it has left the buffer and the
 // reader has kept the pipe open for another readerExitTimeout.
 type pipeOutput struct {
-	file         *os.File
+	file *os.File
+	// queueRequest is the ioctl that returns an upper bound of the unread bytes, which is 0 if there are none.
+	queueRequest uint
 	acknowledge  func(api.Event)
 	writtenBytes atomic.Int64
 	// pageAdded wakes acknowledgePages, which sends its result to outcome.
@@ -47,16 +49,18 @@ type pendingPage struct {
 	lastEvent api.Event
 }
 
-// startPipeOutput returns nil unless output is a pipe. Once ctx is done, it no longer waits for unread pages.
+// startPipeOutput returns nil unless output is a pipe or a socket. Once ctx is done, it no longer waits for unread pages.
 func startPipeOutput(ctx context.Context, output io.Writer, acknowledge func(api.Event)) *pipeOutput {
-	file, isFile := output.(*os.File)
-	if !isFile {
+	p := &pipeOutput{acknowledge: acknowledge, pageAdded: make(chan struct{}, 1), outcome: make(chan error, 1)}
+	switch {
+	case hasFileType(output, os.ModeNamedPipe):
+		p.queueRequest = unix.TIOCINQ
+	case hasFileType(output, os.ModeSocket):
+		p.queueRequest = unix.SIOCOUTQ
+	default:
 		return nil
 	}
-	if info, err := file.Stat(); err != nil || info.Mode().Type() != os.ModeNamedPipe {
-		return nil
-	}
-	p := &pipeOutput{file: file, acknowledge: acknowledge, pageAdded: make(chan struct{}, 1), outcome: make(chan error, 1)}
+	p.file = output.(*os.File)
 	go func() { p.outcome <- p.acknowledgePages(ctx) }()
 	return p
 }
@@ -68,13 +72,14 @@ func (p *pipeOutput) Write(data []byte) (int, error) {
 }
 
 // addPage records that everything up to lastEvent has been written.
-func (p *pipeOutput) addPage(lastEvent api.Event) {
+func (p *pipeOutput) addPage(lastEvent api.Event) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// These fields would retain the allocation of the whole page.
 	lastEvent.NewEvent, lastEvent.Stream = api.NewEvent{}, ""
 	p.pending = append(p.pending, pendingPage{p.writtenBytes.Load(), lastEvent})
 	notify.Signal(p.pageAdded)
+	return nil
 }
 
 // waitForReader returns when no further page will be acknowledged.
@@ -89,7 +94,7 @@ func (p *pipeOutput) acknowledgePages(ctx context.Context) error {
 			isInterrupted := ctx.Err() != nil
 			// In this order, a concurrent write can only lower the offset.
 			writtenBytes := p.writtenBytes.Load()
-			unreadBytes, err := unix.IoctlGetUint32(int(p.file.Fd()), unix.TIOCINQ)
+			unreadBytes, err := unix.IoctlGetUint32(int(p.file.Fd()), p.queueRequest)
 			if err != nil {
 				return err
 			}
@@ -126,7 +131,7 @@ func (p *pipeOutput) acknowledgeIfOpen(readPages []pendingPage, unreadCount int)
 
 func (p *pipeOutput) requireOpenAfter(delay time.Duration) error {
 	time.Sleep(delay)
-	// Without requested events, poll reports only POLLERR. It fails with EINTR only if it has found no event.
+	// Without requested events, poll reports only POLLERR and POLLHUP. It fails with EINTR only if it has found no event.
 	readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(p.file.Fd())}}, 0)
 	switch {
 	case errors.Is(err, unix.EINTR):

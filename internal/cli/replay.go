@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,7 +43,7 @@ func newReplayCommand() *cobra.Command {
 					return group.printEvents(ctx, &printer, store, request)
 				}
 				if !command.Flags().Changed("consumer") {
-					err := printer.printReplay(replayInOneOrder(ctx, store, request), func(api.Event) {})
+					err := printer.printReplay(replayInOneOrder(ctx, store, request), func(api.Event) error { return nil })
 					if err == nil && printer.printedCount == 0 {
 						return checkPrefixRealm(ctx, store, request)
 					}
@@ -104,11 +105,19 @@ func newTimeParser(target *time.Time) func(string) error {
 	}
 }
 
-// printConsumer acknowledges events once they are written, or once the reader of a pipe has taken them.
+// printConsumer acknowledges events once they are written and, in a regular file, synced, or once the reader of a pipe or a socket has taken them.
 func (p *eventPrinter) printConsumer(ctx context.Context, pages iter.Seq2[api.EventPage, error], acknowledge func(api.Event)) error {
 	pipe := startPipeOutput(ctx, p.command.OutOrStdout(), acknowledge)
 	if pipe == nil {
-		return p.printReplay(pages, acknowledge)
+		return p.printReplay(pages, func(lastEvent api.Event) error {
+			if output := p.command.OutOrStdout(); isRegularFile(output) {
+				if err := output.(*os.File).Sync(); err != nil {
+					return err
+				}
+			}
+			acknowledge(lastEvent)
+			return nil
+		})
 	}
 	p.command.SetOut(pipe)
 	printErr, pipeErr := p.printReplay(pages, pipe.addPage), pipe.waitForReader()
@@ -120,17 +129,17 @@ func (p *eventPrinter) printConsumer(ctx context.Context, pages iter.Seq2[api.Ev
 }
 
 // printReplay calls acknowledge with the last event of each page, once that is written.
-func (p *eventPrinter) printReplay(pages iter.Seq2[api.EventPage, error], acknowledge func(api.Event)) error {
+func (p *eventPrinter) printReplay(pages iter.Seq2[api.EventPage, error], acknowledge func(api.Event) error) error {
 	for page, err := range pages {
 		if err != nil {
 			return p.finish(err)
 		}
 		printed, err := p.printPage(page.Events, page.Mirror)
+		if err == nil && len(printed) > 0 {
+			err = acknowledge(printed[len(printed)-1])
+		}
 		if err != nil {
 			return p.finish(err)
-		}
-		if len(printed) > 0 {
-			acknowledge(printed[len(printed)-1])
 		}
 		if p.hasReachedLimit() {
 			break

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+// printOneEvent prints a page with cursor 1 as a consumer does, calls afterWrite, and returns the acknowledged cursor.
+func printOneEvent(t *testing.T, output io.Writer, afterWrite func()) (acknowledged api.Cursor, err error) {
+	printer := eventPrinter{command: &cobra.Command{}}
+	printer.command.SetOut(output)
+	pages := func(yield func(api.EventPage, error) bool) {
+		if yield(api.EventPage{Events: []api.Event{{Cursor: 1}}}, nil) {
+			afterWrite()
+		}
+	}
+	err = printer.printConsumer(t.Context(), pages, func(event api.Event) { acknowledged = event.Cursor })
+	return acknowledged, err
+}
+
+func TestConsumerAcknowledgesOnlyWhatTheReaderOfASocketHasRead(t *testing.T) {
+	for _, isRead := range []bool{false, true} {
+		descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		require.NoError(t, err)
+		reader, writer := os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer")
+		// As in a pipeline of ksh93.
+		require.NoError(t, unix.Shutdown(descriptors[0], unix.SHUT_WR))
+		acknowledged, err := printOneEvent(t, writer, func() {
+			if isRead {
+				_, err = reader.Read(make([]byte, 4096))
+			} else {
+				err = reader.Close()
+			}
+			require.NoError(t, err)
+		})
+		require.Equal(t, isRead, acknowledged == 1)
+		require.Equal(t, isRead, err == nil, err)
+		_, _ = reader.Close(), writer.Close()
+	}
+}
+
+func TestConsumerAcknowledgesOnlyWhatItHasSyncedToAFile(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "events"))
+	require.NoError(t, err)
+	defer file.Close()
+	acknowledged, err := printOneEvent(t, file, func() {})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, acknowledged)
+
+	// This regular file accepts writes, and fails every sync.
+	unsyncable, err := os.OpenFile("/proc/self/comm", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer unsyncable.Close()
+	name, err := os.ReadFile(unsyncable.Name())
+	require.NoError(t, err)
+	defer func() { _, _ = unsyncable.Write(name[:len(name)-1]) }()
+	acknowledged, err = printOneEvent(t, unsyncable, func() {})
+	require.ErrorContains(t, err, "sync")
+	require.Zero(t, acknowledged)
+}
