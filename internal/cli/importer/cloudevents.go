@@ -3,13 +3,16 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event/eventjson"
 )
 
 // splitValues reads a sequence of JSON values, and takes the elements of an array in its place.
@@ -23,7 +26,7 @@ func splitValues(input *bufio.Reader, _ *Options, add func(document) error) erro
 		count, err := input.Read(buffer[:min(len(buffer), maxReadBytes)])
 		lastReadLine += countLineBreaks(buffer[:count])
 		return count, err
-	}))
+	}), eventjson.PayloadOptions)
 	for {
 		var value jsontext.Value
 		var err error
@@ -57,21 +60,28 @@ func decodeCloudEvent(text []byte) (stream string, event api.NewEvent, err error
 		Type       string `json:"type"`
 		BinaryData []byte `json:"data_base64"`
 	}
-	var attributes map[string]jsontext.Value
-	if err := errors.Join(json.Unmarshal(text, &required), json.Unmarshal(text, &attributes)); err != nil {
+	if !utf8.Valid(text) {
+		return "", event, errNotUTF8
+	}
+	attributes, err := splitObject(text)
+	data := attributes["data"]
+	delete(attributes, "data")
+	if err == nil {
+		text, err = json.Marshal(attributes)
+	}
+	if err := cmp.Or(err, json.Unmarshal(text, &required)); err != nil {
 		return "", event, newInputError("%v", err)
 	}
 	if required.Version != "1.0" || required.Source == "" || required.ID == "" || required.Type == "" {
 		return "", event, newInputError(`a CloudEvent needs "specversion": "1.0", "source", "id" and "type"`)
 	}
-	event = api.NewEvent{ID: joinID([]string{required.Source, required.ID}), Type: required.Type, Data: attributes["data"]}
+	event = api.NewEvent{ID: joinID([]string{required.Source, required.ID}), Type: required.Type, Data: data}
 	if required.BinaryData != nil {
 		if event.Data != nil && string(event.Data) != "null" {
 			return "", event, newInputError("CloudEvent %.128q has both data and data_base64", required.ID)
 		}
 		event.Data, event.Binary = required.BinaryData, true
 	}
-	delete(attributes, "data")
 	delete(attributes, "data_base64")
 	event.Metadata, err = json.Marshal(attributes, json.Deterministic(true))
 	return "", event, err

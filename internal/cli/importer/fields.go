@@ -38,6 +38,12 @@ func joinID(values []string) string {
 	return id
 }
 
+// splitObject returns the members of an object in valid UTF-8. Their names must be unique, but their values may be any payload.
+func splitObject(text jsontext.Value) (members map[string]jsontext.Value, err error) {
+	err = json.Unmarshal(text, &members, jsontext.AllowInvalidUTF8(true))
+	return members, err
+}
+
 // readField returns a string, or a number as it is written.
 func readField(text jsontext.Value, name string) (string, error) {
 	pointer := jsontext.Pointer(name)
@@ -45,8 +51,8 @@ func readField(text jsontext.Value, name string) (string, error) {
 		pointer = jsontext.Pointer("").AppendToken(name)
 	}
 	for token := range pointer.Tokens() {
-		var members map[string]jsontext.Value
-		if err := json.Unmarshal(text, &members); err != nil {
+		members, err := splitObject(text)
+		if err != nil {
 			return "", newInputError("field %.80q: %v", name, err)
 		}
 		text = members[token]

@@ -4,6 +4,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -82,17 +83,52 @@ func Import(ctx context.Context, store Appender, input io.Reader, options Option
 	if !slices.Contains([]Overlap{"", OverlapSkip, OverlapAppend}, options.Overlap) {
 		return Summary{}, api.Errorf(api.CodeInvalidArgument, "--overlap %.80q must be %s or %s", options.Overlap, OverlapSkip, OverlapAppend)
 	}
-	source := &source{input: input, codec: codec, options: options}
+	for attempt, appendedCount := 1, 0; ; attempt++ {
+		source := &source{input: input, codec: codec, options: options}
+		summary, err := importSource(ctx, store, source, attempt <= maxConditionalAttempts)
+		// This attempt has counted the events of the earlier ones as duplicates.
+		summary.AppendedCount, summary.DuplicateCount = summary.AppendedCount+appendedCount, max(summary.DuplicateCount-appendedCount, 0)
+		if !errors.Is(err, errAnchorOutdated) {
+			return summary, err
+		}
+		appendedCount = summary.AppendedCount
+		if _, err := input.(io.Seeker).Seek(source.start, io.SeekStart); err != nil {
+			return summary, err
+		}
+	}
+}
+
+// maxConditionalAttempts bounds the attempts that end with errAnchorOutdated, so that other writers of a stream cannot starve an import.
+const maxConditionalAttempts = 3
+
+var errAnchorOutdated = errors.New("the stream has changed since the search for earlier imports")
+
+// importSource is one attempt of Import. With isConditional, it may return errAnchorOutdated, and has then stopped reading the input.
+func importSource(ctx context.Context, store Appender, source *source, isConditional bool) (Summary, error) {
 	totalCount, err := source.checkIfSeekable(ctx, store)
 	if err != nil {
 		return Summary{}, err
 	}
+	options := source.options
+	if version := source.anchorVersion; !isConditional || options.ExpectedVersion >= api.NoStream ||
+		options.ExpectedVersion == api.StreamExists && version != nil && *version == api.NoStream {
+		source.anchorVersion = nil
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	batches, readError := make(chan []record), make(chan error, 1)
-	go func() { readError <- source.sendBatches(ctx, batches) }()
+	var reading sync.WaitGroup
+	reading.Go(func() { readError <- source.sendBatches(ctx, batches) })
 	sink := &sink{store: store, options: options, summary: Summary{TotalCount: totalCount}}
-	err = runBatches(ctx, batches, readError, sink.appendBatch)
+	switch err = runBatches(ctx, batches, readError, sink.appendBatch); {
+	case errors.Is(err, errAnchorOutdated):
+		cancel()
+		reading.Wait()
+	case err == nil && sink.summary == Summary{} && options.ExpectedVersion != api.AnyVersion:
+		_, err = store.Append(ctx, api.StreamAppend{Stream: options.Stream, ExpectedVersion: options.ExpectedVersion})
+	case api.CodeOf(err) == api.CodeEventIDConflict && source.parts != nil && source.parts[0].idPrefix != "":
+		err = fmt.Errorf("%w; an edit of the file changes the IDs of the lines without one, so also remove those that are stored", err)
+	}
 	return sink.summary, err
 }
 
@@ -128,6 +164,9 @@ func (s *sink) appendRecords(ctx context.Context, records []record) error {
 	if api.CodeOf(err) == api.CodeEventIDExpired {
 		return s.appendUnexpired(ctx, records, err)
 	}
+	if api.CodeOf(err) == api.CodeWrongExpectedVersion && records[0].expectedVersion != nil {
+		return errAnchorOutdated
+	}
 	if err != nil {
 		return fmt.Errorf("stopped at line %d: %w", records[0].lineNumber, err)
 	}
@@ -139,7 +178,8 @@ func (s *sink) appendRecords(ctx context.Context, records []record) error {
 		} else {
 			s.summary.AppendedCount += len(appends[index].Events)
 		}
-		if s.options.ExpectedVersion >= api.NoStream {
+		// A duplicate at a later version follows an event of another writer, which must refuse the remaining lines.
+		if s.options.ExpectedVersion >= api.NoStream && result.FirstVersion <= s.options.ExpectedVersion+1 {
 			s.options.ExpectedVersion = max(s.options.ExpectedVersion, result.LastVersion)
 		}
 	}
@@ -161,7 +201,8 @@ func (s *sink) buildAppends(records []record) []api.StreamAppend {
 		for index := range group {
 			events[index] = group[index].event
 		}
-		appends = append(appends, api.StreamAppend{Stream: group[0].stream, ExpectedVersion: s.options.ExpectedVersion, Events: events})
+		expectedVersion := *cmp.Or(group[0].expectedVersion, &s.options.ExpectedVersion)
+		appends = append(appends, api.StreamAppend{Stream: group[0].stream, ExpectedVersion: expectedVersion, Events: events})
 	}
 	return appends
 }

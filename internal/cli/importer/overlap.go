@@ -3,7 +3,9 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 
@@ -14,6 +16,7 @@ const (
 	// maxProbeEvents keeps a probe within the size of a batch.
 	maxProbeEvents    = 5_000
 	impossibleVersion = 1 << 52
+	probeEventType    = "ImportProbe"
 )
 
 // Overlap says what the first lines of a file are if they equal a whole file that
@@ -35,6 +38,8 @@ type filePrefix struct {
 	hasDerivedID           bool
 	// idPrefix starts the derived IDs of a file that ends there.
 	idPrefix string
+	// streamVersion is set for an anchor: the version of stream at the first probe that did not find it.
+	streamVersion *api.Version
 }
 
 // overlapSearch finds the prefixes of a file that were imported as whole files.
@@ -42,6 +47,9 @@ type filePrefix struct {
 // The anchor of an import is its first line with a newly derived ID, and is stored before
 // any later line. So a prefix was imported if the anchor is stored under that
 // prefix's ID. The search then continues with the anchor of the remaining lines.
+//
+// Another import of the same file, at another length, may run concurrently. If its anchor precedes streamVersion,
+// the search finds it, because it then reads on to the end of the file. Otherwise that version refuses the new anchor.
 type overlapSearch struct {
 	store               Appender
 	firstAnchor, anchor *filePrefix
@@ -57,6 +65,32 @@ func (o *overlapSearch) addPrefix(ctx context.Context, prefix filePrefix) error 
 		return nil
 	}
 	return o.examinePrefixes(ctx)
+}
+
+// findAnchorVersion returns the streamVersion of the anchor that no earlier import has stored, or nil.
+func (o *overlapSearch) findAnchorVersion() *api.Version {
+	if o.anchor == nil {
+		return nil
+	}
+	return o.anchor.streamVersion
+}
+
+// newSearchReader ends input at the first io.EOF that follows the probe for the streamVersion of the new anchor.
+func (o *overlapSearch) newSearchReader(ctx context.Context, input io.Reader) io.Reader {
+	hasEnded := false
+	return readerFunc(func(buffer []byte) (int, error) {
+		for !hasEnded {
+			version := o.findAnchorVersion()
+			if count, err := input.Read(buffer); count > 0 || !errors.Is(err, io.EOF) {
+				return count, err
+			}
+			if err := o.examinePrefixes(ctx); err != nil {
+				return 0, err
+			}
+			hasEnded = o.findAnchorVersion() == version
+		}
+		return 0, io.EOF
+	})
 }
 
 func (o *overlapSearch) examinePrefixes(ctx context.Context) error {
@@ -103,7 +137,8 @@ func (o *overlapSearch) probeAnchor(ctx context.Context, anchor *filePrefix, can
 	for index, candidate := range candidates {
 		ids[index] = candidate.idPrefix + strconv.Itoa(anchor.eventIndex)
 	}
-	code, err := probeIDs(ctx, o.store, anchor.stream, ids...)
+	code, version, err := probeIDs(ctx, o.store, anchor.stream, ids...)
+	anchor.streamVersion = cmp.Or(anchor.streamVersion, version)
 	if err != nil {
 		return false, fmt.Errorf("stopped at line %d: %w", anchor.lineNumber, err)
 	}
@@ -112,17 +147,18 @@ func (o *overlapSearch) probeAnchor(ctx context.Context, anchor *filePrefix, can
 
 // probeIDs returns the code, which is empty for a duplicate, with which the store answers ids in stream. The store checks IDs
 // before the expected version, so an append with an impossible version tells that, writes nothing and needs no read grant.
-func probeIDs(ctx context.Context, store Appender, stream string, ids ...string) (api.Code, error) {
+// The version of stream is nil unless the code is api.CodeWrongExpectedVersion.
+func probeIDs(ctx context.Context, store Appender, stream string, ids ...string) (code api.Code, version *api.Version, err error) {
 	probe := api.StreamAppend{Stream: stream, ExpectedVersion: impossibleVersion, Events: make([]api.NewEvent, len(ids))}
 	for index, id := range ids {
-		probe.Events[index] = api.NewEvent{ID: id, Type: "ImportProbe"}
+		probe.Events[index] = api.NewEvent{ID: id, Type: probeEventType}
 	}
-	_, err := store.Append(ctx, probe)
-	code := api.CodeOf(err)
+	_, err = store.Append(ctx, probe)
+	code = api.CodeOf(err)
 	if slices.Contains([]api.Code{api.CodeEventIDConflict, api.CodeEventIDExpired, api.CodeWrongExpectedVersion, api.CodeStreamSealed}, code) {
-		err = nil
+		version, err = api.AsError(err, code).CurrentVersion, nil
 	}
-	return code, err
+	return code, version, err
 }
 
 // selectParts returns the prefixes that supply derived IDs, shortest first. The last is the whole file.

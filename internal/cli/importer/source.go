@@ -39,6 +39,8 @@ type record struct {
 	idPrefix string
 	// isAnchor marks the first record with its idPrefix; see overlapSearch.
 	isAnchor bool
+	// expectedVersion is source.anchorVersion for the anchor of the last part, and otherwise nil.
+	expectedVersion *api.Version
 }
 
 // source reads the records of an input.
@@ -48,6 +50,10 @@ type source struct {
 	options Options
 	// parts supply derived IDs: the first part that includes the line. Without parts, lines need their own.
 	parts []filePrefix
+	// start is the offset of a seekable input before its first pass.
+	start int64
+	// anchorVersion, unless it is nil, is the version that the stream of the last part's anchor must still have.
+	anchorVersion *api.Version
 }
 
 // checkIfSeekable reads a seekable input, sets parts, rewinds and returns the count of events.
@@ -56,21 +62,27 @@ func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, erro
 	if !ok {
 		return 0, nil
 	}
-	start, err := seeker.Seek(0, io.SeekCurrent)
+	var err error
+	s.start, err = seeker.Seek(0, io.SeekCurrent)
 	if isPipe := err != nil; isPipe {
 		return 0, nil
 	}
 	var (
 		digest     = sha256.New()
 		search     = overlapSearch{store: store}
+		preflight  = preflightCheck{indexes: map[string]int{}}
+		file       = s.input
+		checksums  checksumWriter
 		buffer     []byte
 		eventCount int
 		derivesIDs bool
 	)
+	s.input = search.newSearchReader(ctx, io.TeeReader(file, &checksums))
 	s.parts = []filePrefix{{eventIndex: math.MaxInt, idPrefix: derivedIDPrefix}}
 	err = s.readRecords(func(record record, _ bool) error {
 		buffer = event.EncodeAppends(buffer[:0], []api.StreamAppend{{Stream: record.stream, Events: []api.NewEvent{record.event}}})
 		digest.Write(buffer)
+		preflight.addRecord(&record, eventCount)
 		eventCount++
 		if derivesIDs = derivesIDs || record.idPrefix != ""; !derivesIDs {
 			return ctx.Err()
@@ -86,11 +98,18 @@ func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, erro
 	if s.parts, err = search.selectParts(ctx, s.options.Overlap); err != nil {
 		return 0, err
 	}
-	end, endErr := seeker.Seek(0, io.SeekCurrent)
-	_, err = seeker.Seek(start, io.SeekStart)
+	if derivesIDs {
+		if err := preflight.probeStreams(ctx, store, s.findIDPrefix); err != nil {
+			return 0, err
+		}
+	}
+	if s.options.Overlap != OverlapAppend {
+		s.anchorVersion = search.findAnchorVersion()
+	}
 	// Lines that are added from now on are not in the digest, and belong to the next import.
-	s.input = io.LimitReader(s.input, end-start)
-	return eventCount, cmp.Or(endErr, err)
+	s.input = checksums.newVerifyingReader(file)
+	_, err = seeker.Seek(s.start, io.SeekStart)
+	return eventCount, err
 }
 
 // findIDPrefix returns the start of the derived ID of an event, or "" if it needs its own ID.
@@ -118,6 +137,9 @@ func (s *source) sendBatches(ctx context.Context, batches chan<- []record) error
 	err := s.readRecords(func(record record, mayBlock bool) error {
 		if record.idPrefix != "" && record.idPrefix != idPrefix {
 			record.isAnchor, idPrefix = true, record.idPrefix
+			if idPrefix == s.parts[len(s.parts)-1].idPrefix {
+				record.expectedVersion = s.anchorVersion
+			}
 			if err := flush(); err != nil {
 				return err
 			}

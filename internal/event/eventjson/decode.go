@@ -1,7 +1,11 @@
 package eventjson
 
 import (
+	"bytes"
 	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kolvana/realmlog/api"
 )
@@ -129,9 +133,7 @@ func (d *decoder) readEventField(name string, fields *eventFields) bool {
 	case "data_base64":
 		fields.decodedData = d.readBase64()
 	case "metadata":
-		if !d.skipNull() {
-			fields.Metadata = d.readRaw()
-		}
+		fields.Metadata = d.readRaw()
 	case "metadata_base64":
 		fields.decodedMetadata = d.readBase64()
 	case "seal":
@@ -142,22 +144,38 @@ func (d *decoder) readEventField(name string, fields *eventFields) bool {
 	return true
 }
 
-// selectPayloads returns the event. Only one that was stored before may have a payload in both forms.
+// selectPayloads returns the event. Only one that was stored before may have a payload in both forms, which must agree.
 func (d *decoder) selectPayloads(fields eventFields, wasStored bool) api.NewEvent {
 	event := fields.NewEvent
 	if fields.decodedData != nil {
 		event.Data, event.Binary = fields.decodedData, fields.Data == nil || !wasStored
-		if !wasStored && fields.Data != nil && string(fields.Data) != "null" {
-			d.fail(api.CodeInvalidArgument, "event %.128q has both data and data_base64", event.ID)
-		}
+		d.checkPayloadForms(event.ID, "data", fields.Data, fields.decodedData, wasStored)
 	}
 	if fields.decodedMetadata != nil {
 		event.Metadata = fields.decodedMetadata
-		if !wasStored && fields.Metadata != nil {
-			d.fail(api.CodeInvalidArgument, "event %.128q has both metadata and metadata_base64", event.ID)
-		}
+		d.checkPayloadForms(event.ID, "metadata", fields.Metadata, fields.decodedMetadata, wasStored)
+	} else if string(event.Metadata) == "null" {
+		event.Metadata = nil
 	}
 	return event
+}
+
+// checkPayloadForms compares value, which is nil if field is absent, with the decoded bytes of its _base64 field.
+func (d *decoder) checkPayloadForms(id, field string, value, decoded []byte, wasStored bool) {
+	switch {
+	case value == nil || string(value) == "null" && (!wasStored || len(decoded) == 0):
+	case !wasStored:
+		d.fail(api.CodeInvalidArgument, "event %.128q has both %s and %[2]s_base64", id, field)
+	case !isSameValue(value, decoded):
+		d.fail(api.CodeInvalidArgument, "%s and %[1]s_base64 differ in event %.128q; remove the one that you have not edited", field, id)
+	}
+}
+
+// isSameValue ignores what a JSON tool may change: whitespace, escapes, the order of members and the notation of fractions.
+func isSameValue(first, second jsontext.Value) bool {
+	first, second = first.Clone(), second.Clone()
+	options := []jsontext.Options{PayloadOptions, jsontext.CanonicalizeRawInts(false)}
+	return first.Canonicalize(options...) == nil && second.Canonicalize(options...) == nil && bytes.Equal(first, second)
 }
 
 // DecodeLine decodes a line of JSON Lines: a new event with an optional
@@ -165,25 +183,40 @@ func (d *decoder) selectPayloads(fields eventFields, wasStored bool) api.NewEven
 func DecodeLine(line []byte) (stream string, event api.NewEvent, err error) {
 	err = decodeDocument(line, func(d *decoder) {
 		var fields eventFields
-		storedField, hasPosition := "", false
+		var version, position, commitTime []byte
+		storedField := ""
 		d.readObject(func(name string) bool {
 			switch name {
 			case "stream":
 				stream = d.readString()
-			case "version", "position", "history", "cursor", "time":
-				storedField, hasPosition = name, hasPosition || name == "position"
-				d.readRaw()
+			case "version":
+				storedField, version = name, d.readRaw()
+			case "position":
+				storedField, position = name, d.readRaw()
+			case "time":
+				storedField, commitTime = name, d.readRaw()
+			case "history", "cursor":
+				storedField, _ = name, d.readRaw()
 			default:
 				return d.readEventField(name, &fields)
 			}
 			return true
 		})
-		if storedField != "" && !hasPosition {
-			d.fail(api.CodeInvalidArgument, "field %q is assigned by the store; put your own value in data or metadata", storedField)
+		// Dropping these fields is safe only in an exported line, from which a user may have removed the stream or the metadata.
+		wasStored := storedField != "" && isUnsignedInteger(version) && isUnsignedInteger(position) && new(time.Time).UnmarshalJSON(commitTime) == nil &&
+			(fields.Data != nil || fields.decodedData != nil) && (stream != "" || fields.Metadata != nil || fields.decodedMetadata != nil)
+		if storedField != "" && !wasStored {
+			d.fail(api.CodeInvalidArgument, "field %q is assigned by the store; put your own value in data or metadata, "+
+				"and in an exported line keep data, version, position and time", storedField)
 		}
-		event = d.selectPayloads(fields, hasPosition)
+		event = d.selectPayloads(fields, wasStored)
 	})
 	return stream, event, err
+}
+
+func isUnsignedInteger(text []byte) bool {
+	_, err := strconv.ParseUint(string(text), 10, 64)
+	return err == nil
 }
 
 // DecodeValue returns the one JSON value in document.

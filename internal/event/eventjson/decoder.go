@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -34,7 +35,10 @@ func decodeDocument(document []byte, readValue func(*decoder)) error {
 	d := decoderPool.Get().(*decoder)
 	defer decoderPool.Put(d)
 	d.document, d.err, d.eventCount = TrimByteOrderMark(document), nil, 0
-	d.tokens.Reset(bytes.NewBuffer(d.document), payloadOptions...)
+	d.tokens.Reset(bytes.NewBuffer(d.document), PayloadOptions)
+	if !utf8.Valid(d.document) {
+		d.fail(api.CodeInvalidArgument, "malformed JSON: invalid UTF-8")
+	}
 	readValue(d)
 	if d.err == nil {
 		offset := d.tokens.InputOffset()
@@ -108,11 +112,20 @@ func (d *decoder) skipNull() bool {
 	return d.err == nil && d.tokens.PeekKind() == 'n' && d.readRaw() != nil
 }
 
+// readString refuses an unpaired surrogate escape, whose replacement would make different strings equal.
 func (d *decoder) readString() string {
-	if token, ok := d.readToken("a string", '"'); ok {
-		return token.String()
+	start := d.tokens.InputOffset()
+	token, ok := d.readToken("a string", '"')
+	if !ok {
+		return ""
 	}
-	return ""
+	text := token.String()
+	if strings.Contains(text, string(utf8.RuneError)) {
+		source := d.document[start:d.tokens.InputOffset()]
+		_, err := jsontext.AppendUnquote(nil, source[bytes.IndexByte(source, '"'):])
+		d.checkSyntax(err)
+	}
+	return text
 }
 
 func (d *decoder) readBool() bool {

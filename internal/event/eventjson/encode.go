@@ -7,14 +7,17 @@ import (
 	"encoding/base64"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kolvana/realmlog/api"
 )
 
-// payloadOptions accepts repeated names, which RFC 8259 allows in a user's payload.
-var payloadOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true)}
+// PayloadOptions accept repeated names and unpaired surrogate escapes, which RFC 8259 allows in
+// a user's payload. They also accept invalid UTF-8, which the caller must refuse.
+var PayloadOptions = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 
 // AppendEvent appends event as a JSON object. A payload that is binary or not
 // JSON is in a _base64 field instead. A JSON payload with whitespace around it
@@ -72,7 +75,9 @@ func appendString(buffer []byte, text string) []byte {
 }
 
 // IsJSON reports whether payload is one JSON value in valid UTF-8.
-func IsJSON(payload []byte) bool { return jsontext.Value(payload).IsValid(payloadOptions...) }
+func IsJSON(payload []byte) bool {
+	return jsontext.Value(payload).IsValid(PayloadOptions) && utf8.Valid(payload)
+}
 
 func appendPayload(buffer []byte, field string, payload []byte, isSingleLine bool) []byte {
 	if !IsJSON(payload) {

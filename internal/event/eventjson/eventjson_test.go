@@ -3,6 +3,7 @@ package eventjson_test
 import (
 	"encoding/json"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,4 +85,44 @@ func BenchmarkAppendEventLine(b *testing.B) {
 	for b.Loop() {
 		buffer = eventjson.AppendEventLine(buffer[:0], &event)
 	}
+}
+
+func TestOnlyAnExportedLineMayHaveFieldsThatTheStoreAssigns(t *testing.T) {
+	for _, line := range []string{
+		`{"time":"2025-06-02T09:00:00Z","position":40}`,
+		`{"stream":"a/b","version":1,"time":"2025-06-02T09:00:00Z","position":40}`,
+		`{"stream":"a/b","time":"2025-06-02T09:00:00Z","position":40,"data":1}`,
+		`{"stream":"a/b","version":1,"time":"2025-06-02T09:00:00Z","position":"row 3","data":1}`,
+		`{"stream":"a/b","version":1,"time":"noon","position":40,"data":1}`,
+		`{"version":1,"time":"2025-06-02T09:00:00Z","position":40,"data":1}`,
+	} {
+		_, _, err := eventjson.DecodeLine([]byte(line))
+		require.ErrorContains(t, err, "is assigned by the store", line)
+	}
+}
+
+func TestExportedLineWithAnEditedPayloadIsRefused(t *testing.T) {
+	event := api.Event{Stream: "a/b", NewEvent: api.NewEvent{Data: []byte("{\"b\": 25.0,\n\"a\": 9007199254740993}"), Metadata: []byte("[\"é\"]\n")}}
+	decodeEdited := func(replacements ...string) (api.NewEvent, error) {
+		_, decoded, err := eventjson.DecodeLine([]byte(strings.NewReplacer(replacements...).Replace(string(eventjson.AppendEventLine(nil, &event)))))
+		return decoded, err
+	}
+	reformatted, err := decodeEdited(`"b": 25.0, "a": 9007199254740993`, `"a":9007199254740993,"b":25`, "é", `\u00e9`, `"stream":"a/b",`, "")
+	require.NoError(t, err)
+	require.Equal(t, event.NewEvent, reformatted)
+	for _, edit := range [][]string{{"25.0", "21"}, {"993", "992"}, {`"b": 25.0,`, ""}, {"é", "e"}, {`["é"]`, "null"}} {
+		_, err := decodeEdited(edit...)
+		require.ErrorContains(t, err, "_base64 differ", edit)
+	}
+}
+
+func TestUnpairedSurrogateIsValidInAPayloadButNotInAnID(t *testing.T) {
+	_, event, err := eventjson.DecodeLine([]byte(`{"id":"\ufffd","data":["\ud83c"]}`))
+	require.NoError(t, err)
+	require.Contains(t, string(eventjson.AppendEvent(nil, &api.Event{NewEvent: event})), `"data":["\ud83c"]`)
+	for line, cause := range map[string]string{`{"id": "\ud83c"}`: "surrogate", "{\"data\":\"\xff\"}": "invalid UTF-8"} {
+		_, _, err := eventjson.DecodeLine([]byte(line))
+		require.ErrorContains(t, err, cause)
+	}
+	require.False(t, eventjson.IsJSON([]byte("\"\xff\"")))
 }

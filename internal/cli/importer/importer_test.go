@@ -1,0 +1,180 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+)
+
+const logStream = "hq/log"
+
+var logOptions = Options{Stream: logStream, Type: "T", Format: FormatRaw, ExpectedVersion: api.AnyVersion, Overlap: OverlapSkip}
+
+// logFixture is a file whose lines are numbers, and the store into which it is imported.
+type logFixture struct {
+	t     *testing.T
+	store *buildtest.Store
+	path  string
+}
+
+func newLogFixture(t *testing.T) *logFixture {
+	return &logFixture{t, buildtest.NewStore(t, "hq", time.Now), filepath.Join(t.TempDir(), "log")}
+}
+
+func formatNumbers(first, count int) string {
+	var text strings.Builder
+	for number := first; number < first+count; number++ {
+		fmt.Fprintln(&text, number)
+	}
+	return text.String()
+}
+
+func (f *logFixture) writeFile(text string) {
+	require.NoError(f.t, os.WriteFile(f.path, []byte(text), 0o600))
+}
+
+func (f *logFixture) importFile() (Summary, error) {
+	file, err := os.Open(f.path)
+	require.NoError(f.t, err)
+	defer file.Close()
+	return Import(f.t.Context(), f.store, file, logOptions)
+}
+
+func (f *logFixture) requireImport() Summary {
+	summary, err := f.importFile()
+	require.NoError(f.t, err)
+	return summary
+}
+
+// readStream returns the data of the events of type T, one per line.
+func (f *logFixture) readStream() string {
+	var text strings.Builder
+	for event, err := range api.ReadStreamEvents(f.t.Context(), f.store, api.ReadStreamRequest{Stream: logStream}) {
+		if err == nil && event.Type == "T" {
+			fmt.Fprintf(&text, "%s\n", event.Data)
+		}
+	}
+	return text.String()
+}
+
+// runBeforeAppend runs action once, before the first append with eventType commits.
+func (f *logFixture) runBeforeAppend(eventType string, action func()) {
+	f.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+		if buildtest.HasEventType(appends, eventType) {
+			f.store.Intercept(nil)
+			action()
+		}
+		return commit()
+	})
+}
+
+func TestFileThatIsRewrittenDuringItsImportStoresNoLineUnderAnotherID(t *testing.T) {
+	original := formatNumbers(1000, 100)
+	for _, rewritten := range []string{"", original[:50], formatNumbers(2000, 10), formatNumbers(2000, 100), formatNumbers(2000, 300)} {
+		f := newLogFixture(t)
+		f.writeFile(original)
+		f.runBeforeAppend("ImportProbe", func() { f.writeFile(rewritten) })
+		_, err := f.importFile()
+		require.ErrorContains(t, err, "the file was truncated or rewritten")
+		require.Empty(t, f.readStream())
+		f.writeFile(original)
+		f.requireImport()
+		require.Equal(t, original, f.readStream())
+	}
+}
+
+func TestConcurrentImportsOfAGrowingFileStoreEachLineOnce(t *testing.T) {
+	for _, delayedType := range []string{"ImportProbe", "T"} {
+		for _, lineCounts := range [][2]int{{100, 200}, {200, 100}} {
+			f := newLogFixture(t)
+			f.writeFile(formatNumbers(0, lineCounts[0]))
+			var otherCount int
+			f.runBeforeAppend(delayedType, func() {
+				f.writeFile(formatNumbers(0, lineCounts[1]))
+				otherCount = f.requireImport().AppendedCount
+				f.writeFile(formatNumbers(0, 200))
+			})
+			summary := f.requireImport()
+			require.Equal(t, formatNumbers(0, 200), f.readStream())
+			require.Equal(t, Summary{AppendedCount: 200 - otherCount, DuplicateCount: otherCount, TotalCount: 200}, summary)
+		}
+	}
+}
+
+// contendedStore appends another writer's event to logStream before each append.
+type contendedStore struct{ *buildtest.Store }
+
+func (s contendedStore) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
+	other := api.StreamAppend{Stream: logStream, ExpectedVersion: api.AnyVersion, Events: []api.NewEvent{{ID: api.NewID(), Type: "Other"}}}
+	if _, err := s.Store.Append(ctx, other); err != nil {
+		return nil, err
+	}
+	return s.Store.Append(ctx, appends...)
+}
+
+func TestOtherWritersOfItsStreamDoNotStopAnImport(t *testing.T) {
+	f := newLogFixture(t)
+	text := `{"id":"own","data":0}` + "\n" + `{"data":1}`
+	summary, err := Import(t.Context(), contendedStore{f.store}, strings.NewReader(text), Options{Stream: logStream, Type: "T", ExpectedVersion: api.AnyVersion})
+	require.NoError(t, err)
+	require.Equal(t, Summary{AppendedCount: 2, TotalCount: 2}, summary)
+	require.Equal(t, "0\n1\n", f.readStream())
+}
+
+func TestFileWithoutIDsAndWithARefusedLineAppendsNothing(t *testing.T) {
+	for expected, lastLines := range map[string]string{
+		`line 1501: .*"site-1`:       `{"stream":"site-1/log"}`,
+		`line 1501: .*\$realm`:       `{"stream":"hq/$realm"}`,
+		`line 1501: stream_sealed`:   `{"stream":"hq/sealed"}`,
+		`line 1502: .*line 1501 sea`: `{"stream":"hq/a","seal":true}` + "\n" + `{"stream":"hq/a"}`,
+	} {
+		f, options := newLogFixture(t), Options{Type: "T", ExpectedVersion: api.AnyVersion}
+		for range 2 {
+			_, err := Import(t.Context(), f.store, strings.NewReader(`{"stream":"hq/sealed","seal":true}`), options)
+			require.NoError(t, err)
+		}
+		_, err := Import(t.Context(), f.store, strings.NewReader(strings.Repeat(`{"stream":"hq/log","data":1}`+"\n", 1500)+lastLines), options)
+		require.Regexp(t, expected, err)
+		require.Zero(t, len(f.readStream()))
+	}
+}
+
+func TestStoredLineDoesNotExcuseAWrongExpectedVersion(t *testing.T) {
+	f := newLogFixture(t)
+	importIDs := func(expectedVersion api.Version, ids ...int) error {
+		var text strings.Builder
+		for _, id := range ids {
+			fmt.Fprintf(&text, `{"id":"%d","data":%[1]d}`+"\n", id)
+		}
+		_, err := Import(t.Context(), f.store, strings.NewReader(text.String()), Options{Stream: logStream, Type: "T", ExpectedVersion: expectedVersion})
+		return err
+	}
+	require.NoError(t, importIDs(api.NoStream, 0))
+	require.NoError(t, importIDs(0, 1, 2))
+	require.Equal(t, api.CodeWrongExpectedVersion, api.CodeOf(importIDs(0, 2, 9)))
+	require.Equal(t, api.CodeWrongExpectedVersion, api.CodeOf(importIDs(99)))
+	require.NoError(t, importIDs(2))
+	require.NoError(t, importIDs(0, 1, 2, 3))
+	require.Equal(t, formatNumbers(0, 4), f.readStream())
+}
+
+func TestUnpairedSurrogateInDataIsImported(t *testing.T) {
+	const data = `{"note":"\ud83c"}`
+	events, err := importText(t, `{"key":"1","value":`+data+`}`, Options{Format: FormatRaw, Stream: "hq/a", Type: "T", ExpectedVersion: api.AnyVersion, Fields: Fields{ID: []string{"key"}}})
+	require.NoError(t, err)
+	require.Contains(t, events[0], data)
+	events, err = importText(t, `{"specversion":"1.0","source":"/a","id":"1","type":"T","data":`+data+`}`, cloudOptions)
+	require.NoError(t, err)
+	require.Contains(t, events[0], data)
+	_, err = importText(t, `{"specversion":"1.0","source":"/a","id":"\ud83c","type":"T"}`, cloudOptions)
+	require.ErrorContains(t, err, "surrogate")
+}

@@ -1,0 +1,28 @@
+# Overlapping imports of a growing log stored its lines twice
+
+An independent model tester found it. One periodic `append --overlap skip` waited for a majority while the next one started. Both succeeded,
+and 200 lines became 300 events.
+
+## Cause
+
+The search for earlier imports preceded the append, which was not conditional on it. Runs that have read different lengths derive different
+IDs.
+
+## Fix
+
+The first new line is appended with the stream version that the search saw first, and a conflict restarts the import. That alone misses a
+longer import that commits before the shorter one probes, so the search reads on to the end of the file after it has seen the version.
+
+Two other designs were rejected without a trial. IDs from a running digest drop the first lines of another file that starts alike. A lock on
+the file can block its writer, and misses the late append of a killed run.
+
+Other writers of the stream break the condition too, so the fourth attempt has none. A user without a read grant does not learn the version.
+In these two cases overlapping imports can still store lines twice.
+
+## Test
+
+`TestConcurrentImportsOfAGrowingFileStoreEachLineOnce` and `TestOtherWritersOfItsStreamDoNotStopAnImport` in `internal/cli/importer`.
+
+## Cost
+
+A file without IDs whose first stream has other writers is checked up to four times.
