@@ -3,7 +3,6 @@ package orchestrator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -52,7 +50,8 @@ func (f *fold) withLock(use func()) {
 }
 
 // withState calls use with the state at the end of this node's log.
-func (f *fold) withState(ctx context.Context, use func(*model.State)) error {
+func (f *fold) withState(ctx context.Context, use func(*model.State)) (err error) {
+	defer model.RecoverPanic(&err)
 	if err := f.lock.Acquire(ctx, 1); err != nil {
 		return api.AsError(err, api.CodeUnavailable)
 	}
@@ -65,7 +64,7 @@ func (f *fold) withState(ctx context.Context, use func(*model.State)) error {
 	for reachedEnd := false; !reachedEnd; {
 		page, err := f.config.Store.ReadEvents(ctx, f.newRequest())
 		if err == nil {
-			err = f.applyPage(page)
+			f.applyPage(page)
 		} else if model.IsDeleted(err) {
 			if hasSkipped, skipErr := f.skipDeletedEvents(); hasSkipped || skipErr != nil {
 				err = skipErr
@@ -98,11 +97,9 @@ func (f *fold) newRequest() api.ReadEventsRequest {
 	}
 }
 
-func (f *fold) applyPage(page api.EventPage) error {
+func (f *fold) applyPage(page api.EventPage) {
 	for _, event := range page.Events {
-		if err := f.current.State.Apply(event); errors.Is(err, bincodec.ErrNewerFormat) {
-			return fmt.Errorf("event %d of stream %q: %w; upgrade this node", event.Version, event.Stream, err)
-		} else if err != nil {
+		if err := f.current.State.Apply(event); err != nil {
 			f.malformedLog.Do(func() { model.ReportMalformed(event, err) })
 		}
 		f.cursor, f.current.LastEventID, f.current.LastEventTime = event.Cursor, event.ID, event.Time
@@ -113,7 +110,6 @@ func (f *fold) applyPage(page api.EventPage) error {
 		f.unsavedCount += len(page.Events)
 		f.applied.Broadcast()
 	}
-	return nil
 }
 
 // awaitEvent folds the log, saves a checkpoint if one is due, and blocks until the log has grown.

@@ -99,15 +99,3 @@ func TestMalformedEventsAreSkipped(t *testing.T) {
 		site.requireIdle()
 	})
 }
-
-func TestEventOfALaterReleaseSuspendsBuilds(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		site.applyJobs(newJob("a/{n}"))
-		site.createWant("site/a/1")
-		site.appendRaw("site/build/want/x", api.NewEvent{Type: model.TypeWantCreated, Data: []byte(`{}`), Metadata: []byte(`{"build_format": 2}`)})
-		site.startWorker("w", 1)
-		advanceTime(time.Minute)
-		require.Empty(t, site.readRuns())
-		requireRefusal(t, site.ListJobs, api.BuildListRequest{}, api.CodeFailedPrecondition, "upgrade this node")
-	})
-}

@@ -123,7 +123,8 @@ func (o *Orchestrator) followLog(ctx context.Context) error {
 	return nil
 }
 
-func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) error {
+func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) (err error) {
+	defer model.RecoverPanic(&err)
 	isLeader, leadershipChanged := o.config.Leadership()
 	if !isLeader {
 		select {

@@ -13,13 +13,9 @@ import (
 
 var errUnexpected = errors.New("the event type is not valid at this point of the stream")
 
-// Apply folds the next event under StreamPrefix into the state. After
-// bincodec.ErrNewerFormat the state is unchanged and the fold cannot continue. Any
-// other error describes a malformed event, which has been skipped.
-func (s *State) Apply(event api.Event) error {
-	if err := checkFormat(event); err != nil {
-		return err
-	}
+// Apply folds the next event under StreamPrefix into the state. An error describes a malformed event, which has been skipped.
+func (s *State) Apply(event api.Event) (err error) {
+	defer RecoverPanic(&err)
 	s.Timeline.observeCommitTime(event.Time, s.Position)
 	s.Position = event.Position
 	// The stream name may share memory with a whole block of the store's cache.

@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -30,6 +31,9 @@ func (s *State) applyWorkerEvent(name string, event api.Event) error {
 	}
 	switch event.Type {
 	case TypeWorkerRegistered:
+		if s.Workers[name] == nil && len(s.Workers) >= MaxWorkers {
+			return fmt.Errorf("realm %q has reached the limit of %d workers", s.Realm, MaxWorkers)
+		}
 		return applyData(event, event.Type, func(registered WorkerRegistered) {
 			worker.applyRegistration(registered, event)
 			s.Workers[name] = worker

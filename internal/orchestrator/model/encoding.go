@@ -2,22 +2,17 @@ package model
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
+	"runtime/debug"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/bincodec"
 )
 
-const (
-	// eventFormat is the format of events without metadata. A release that changes
-	// the meaning of an event marks it with the metadata {"build_format": N}.
-	eventFormat = 1
-	// MaxMessageBytes bounds a reason or an error message in an event.
-	MaxMessageBytes = 2000
-)
+// MaxMessageBytes bounds a reason or an error message in an event.
+const MaxMessageBytes = 2000
 
 // Empty is the data of an event type that has no fields.
 type Empty struct{}
@@ -31,12 +26,11 @@ func Encode(data any) []byte {
 	return encoded
 }
 
-// Decode returns the data of event. Its error is bincodec.ErrNewerFormat for an
-// event of a later release, which must not be skipped like a malformed one.
+// Decode returns the data of event, or an error unless Encode can encode it again and it is within the limits of its type.
 func Decode[T any](event api.Event) (data T, err error) {
-	err = checkFormat(event)
+	err = json.Unmarshal(event.Data, &data)
 	if err == nil {
-		err = json.Unmarshal(event.Data, &data)
+		err = normalizeValue(reflect.ValueOf(&data))
 	}
 	if err != nil {
 		err = fmt.Errorf("%s event %d of stream %q: %w", event.Type, event.Version, event.Stream, err)
@@ -44,29 +38,18 @@ func Decode[T any](event api.Event) (data T, err error) {
 	return data, err
 }
 
-func checkFormat(event api.Event) error {
-	var metadata struct {
-		Format int `json:"build_format"`
+// RecoverPanic must be deferred. It logs a panic and stores it in err, because every node
+// folds the same events: a bug that one of them triggers would otherwise end all nodes at each start.
+func RecoverPanic(err *error) {
+	if cause := recover(); cause != nil {
+		slog.Error("recovered from a panic in builds", "cause", cause, "stack", string(debug.Stack()))
+		*err = api.Errorf(api.CodeInternal, "panic in builds: %v", cause)
 	}
-	if len(event.Metadata) > 0 && json.Unmarshal(event.Metadata, &metadata) == nil && metadata.Format > eventFormat {
-		return bincodec.ErrNewerFormat
-	}
-	return nil
 }
 
 // ReportMalformed logs that event is skipped.
 func ReportMalformed(event api.Event, cause error) {
 	slog.Warn("skipped a malformed build event", "stream", event.Stream, "version", event.Version, "type", event.Type, "error", cause)
-}
-
-// SkipMalformed reports the event that could not be decoded, and returns nil. It
-// returns cause for an event of a later release, which is handled after an upgrade.
-func SkipMalformed(event api.Event, cause error) error {
-	if errors.Is(cause, bincodec.ErrNewerFormat) {
-		return cause
-	}
-	ReportMalformed(event, cause)
-	return nil
 }
 
 // FormatMessage formats a message and truncates it to MaxMessageBytes, with a suffix that says so.

@@ -22,6 +22,8 @@ const (
 	MaxOpenTaints = 2_000
 	// MaxInactiveWorkers bounds the lost and stopped workers, apart from those that are drained or have a live run.
 	MaxInactiveWorkers = 1_000
+	// At MaxWorkers, a registration under a new name is skipped.
+	MaxWorkers = 5_000
 
 	maxBackfillActive = 50_000
 )

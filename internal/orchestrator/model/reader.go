@@ -1,14 +1,11 @@
 package model
 
 import (
-	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
@@ -75,7 +72,7 @@ func (r Reader) VisitConsumers(realm, runID string, from api.Version, visit func
 	return r.VisitEvents(stream, from, func(event api.Event) (bool, error) {
 		consumer, err := Decode[api.Instance](event)
 		if err != nil || partition.Realm(consumer.Partition) != realm || partition.Validate(consumer.Partition) != nil {
-			return true, checkFormat(event)
+			return true, nil
 		}
 		return visit(consumer, event.Version)
 	})
@@ -101,8 +98,8 @@ func findLatest[T any](reader Reader, stream string, from api.Version, acceptsTy
 		if !acceptsType(event.Type) {
 			continue
 		}
-		if decoded, err := Decode[T](event); err == nil || errors.Is(err, bincodec.ErrNewerFormat) {
-			return decoded, event, last, err
+		if decoded, err := Decode[T](event); err == nil {
+			return decoded, event, last, nil
 		}
 	}
 	return data, api.Event{}, last, err
@@ -113,7 +110,6 @@ func (r Reader) ReadJobs(realm string, catalog CatalogPublished) ([]*Job, error)
 	var jobs []*Job
 	for _, name := range slices.Sorted(maps.Keys(catalog.Jobs)) {
 		event, _, err := r.ReadEvent(KindJob.Stream(realm, name), catalog.Jobs[name])
-		err = cmp.Or(err, checkFormat(event))
 		if err != nil && api.CodeOf(err) != api.CodeInvalidArgument {
 			return nil, err
 		}
@@ -143,7 +139,7 @@ func (r Reader) ReadWant(realm, id string) (*Want, error) {
 	}
 	want, err := DecodeWant(page.Events[0])
 	if err != nil {
-		return nil, checkFormat(page.Events[0])
+		return nil, nil
 	}
 	if page.Sealed {
 		last, _, err := r.ReadEvent(stream, api.StreamEnd)

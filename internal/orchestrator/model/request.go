@@ -62,7 +62,7 @@ func (r Reader) LocateRequest(request Request) (Location, error) {
 		}](first)
 		switch hasSamePartitions := recorded.Partition == request.Partitions; {
 		case err != nil:
-			return location, checkFormat(first)
+			return location, nil
 		case recorded.RequestedAt.IsZero() && !hasSamePartitions:
 			location.Conflict = FormatMessage("realm %q has an earlier %s %q for %.255s; use another id", owner, request.Kind, request.ID, recorded.Partition)
 			return location, nil

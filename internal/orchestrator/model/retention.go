@@ -1,14 +1,12 @@
 package model
 
 import (
-	"errors"
 	"math"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
 )
 
@@ -96,11 +94,8 @@ func (r *Retention) LoadFold(realm string, encoded []byte) (err error) {
 }
 
 // ApplyEvent adds event to Fold, unless it is malformed.
-func (r *Retention) ApplyEvent(event api.Event) error {
-	if err := r.Fold.State.Apply(event); errors.Is(err, bincodec.ErrNewerFormat) {
-		return err
-	}
-	return nil
+func (r *Retention) ApplyEvent(event api.Event) {
+	_ = r.Fold.State.Apply(event) // The fold of the orchestrator reports it.
 }
 
 // CountKeptEvents implements checkpoint.Policy for a stream with StreamPrefix.
@@ -152,4 +147,7 @@ func (r *Retention) FindEndedSerial(stream string) (series string, number uint64
 }
 
 // EncodeState implements checkpoint.Policy.
-func (r *Retention) EncodeState() ([]byte, error) { return r.Fold.Encode(), nil }
+func (r *Retention) EncodeState() (_ []byte, err error) {
+	defer RecoverPanic(&err)
+	return r.Fold.Encode(), nil
+}

@@ -267,7 +267,7 @@ func (s *State) limitLastTicks(limit time.Time) {
 func (s *State) moveDeadlines(move func(position api.Position, start time.Time) time.Time) {
 	var changed []string
 	update := func(name string, deadline *time.Time, position api.Position, duration time.Duration) {
-		if moved := move(position, deadline.Add(-duration)).Add(duration); !deadline.IsZero() && !moved.Equal(*deadline) {
+		if moved := limitTime(move(position, deadline.Add(-duration)).Add(duration)); !deadline.IsZero() && !moved.Equal(*deadline) {
 			*deadline, changed = moved, append(changed, name)
 		}
 	}

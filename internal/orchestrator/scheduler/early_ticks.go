@@ -161,7 +161,8 @@ func (s *Scheduler) collectTick(event api.Event) error {
 	r := s.retraction
 	fired, err := model.Decode[model.ScheduleFired](event)
 	if err != nil {
-		return model.SkipMalformed(event, err)
+		model.ReportMalformed(event, err)
+		return nil
 	}
 	if !fired.Tick.After(r.After) {
 		return nil

@@ -20,7 +20,8 @@ func (r *retraction) collectSentRequest(event api.Event) error {
 	message, err := model.Decode[model.Message](event)
 	switch want, taint := message.Want, message.Taint; {
 	case err != nil:
-		return model.SkipMalformed(event, err)
+		model.ReportMalformed(event, err)
+		return nil
 	case want != nil && isInputSource(want.Source):
 		r.sent[want.Partition] = append(r.sent[want.Partition], sentRequest{message.ID, event.Position, nil})
 	case taint != nil && taint.EarlyWant != nil:

@@ -166,7 +166,8 @@ func (s *Scheduler) isSharedOrigin(origin string) bool {
 func (s *Scheduler) importInvalidation(batch *model.Batch, event api.Event) error {
 	announced, err := model.Decode[model.TaintCreated](event)
 	if err != nil {
-		return model.SkipMalformed(event, err)
+		model.ReportMalformed(event, err)
+		return nil
 	}
 	origin, _ := api.SplitStream(event.Stream)
 	isLiveInput := make(map[api.Instance]bool)

@@ -72,7 +72,8 @@ func (s *Scheduler) readExactVersion(request api.ReadStreamRequest) (api.StreamP
 func (s *Scheduler) listJobChanges(origin string, catalogEvent api.Event) (map[string]api.NewEvent, error) {
 	catalog, err := model.Decode[model.CatalogPublished](catalogEvent)
 	if err != nil {
-		return nil, model.SkipMalformed(catalogEvent, err)
+		model.ReportMalformed(catalogEvent, err)
+		return nil, nil
 	}
 	published, err := model.Reader(s.readExactVersion).ReadJobs(origin, catalog)
 	changes := make(map[string]api.NewEvent)

@@ -24,7 +24,8 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event, refusal s
 	}
 	switch {
 	case err != nil:
-		return model.SkipMalformed(event, err)
+		model.ReportMalformed(event, err)
+		return nil
 	case message.Want != nil:
 		return s.importWant(batch, newRequest(model.KindWant, message.Want.Partition), convertRemoteWant(*message.Want, event.Time, s.environment.RealmTime), refusal)
 	case message.Taint != nil:
@@ -51,7 +52,6 @@ func (s *Scheduler) validateMessage(message model.Message) (err error) {
 	case message.Taint != nil:
 		partitions = message.Taint.Partition
 		_, err = message.Taint.ParseRoots()
-		err = errors.Join(err, model.ValidateReason(message.Taint.Reason))
 		if message.Taint.EarlyWant != nil {
 			err = errors.Join(err, partition.Validate(partitions), api.ValidateText("early_want.id", message.Taint.EarlyWant.ID, api.MaxBuildIDBytes))
 		}

@@ -398,12 +398,17 @@ func (s *Scheduler) attemptStep(key model.Key, step func() error) (decisionCount
 		return 0, false
 	}
 	previousCount := len(s.decisions)
-	if err := step(); err != nil {
+	if err := runStep(step); err != nil {
 		s.decisions = s.decisions[:previousCount]
 		s.recordFailure(key, err)
 		return 0, false
 	}
 	return len(s.decisions) - previousCount, true
+}
+
+func runStep(step func() error) (err error) {
+	defer model.RecoverPanic(&err)
+	return step()
 }
 
 func (s *Scheduler) isDelayed(key model.Key) bool {

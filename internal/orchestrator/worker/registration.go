@@ -52,7 +52,8 @@ func (w *worker) handleWorkerEvent(ctx context.Context, event api.Event) error {
 	process, err := model.Decode[model.WorkerProcess](event)
 	switch {
 	case err != nil:
-		err = model.SkipMalformed(event, err)
+		model.ReportMalformed(event, err)
+		err = nil
 	case event.Type == model.TypeWorkerLost && process.Nonce == w.nonce:
 		w.isLost = true
 	case event.Type == model.TypeWorkerRegistered && process.Nonce != w.nonce:

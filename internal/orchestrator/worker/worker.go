@@ -25,7 +25,6 @@ import (
 )
 
 const (
-	maxSlots = 10_000
 	// shutdownTimeout bounds how long a stopping worker tries to report its runs.
 	shutdownTimeout = 3 * time.Second
 	storeRetryDelay = 100 * time.Millisecond
@@ -56,14 +55,7 @@ type Config struct {
 }
 
 func (c Config) validate() error {
-	if c.Slots < 1 || c.Slots > maxSlots {
-		return fmt.Errorf("slots %d must be between 1 and %d", c.Slots, maxSlots)
-	}
-	err := jobspec.ValidateName("worker name", c.Name)
-	for _, label := range c.Labels {
-		err = cmp.Or(err, api.ValidateText("label", label, api.MaxBuildIDBytes))
-	}
-	return err
+	return cmp.Or(model.ValidateCapacity(c.Slots, c.Labels), jobspec.ValidateName("worker name", c.Name))
 }
 
 // worker appends nothing while it is idle. It follows its two streams and renews its registration.
@@ -208,7 +200,8 @@ func (w *worker) followStream(ctx context.Context, stream string, from api.Versi
 func (w *worker) handleQueueEvent(_ context.Context, event api.Event) error {
 	switch assignment, err := model.Decode[model.Assignment](event); {
 	case err != nil:
-		return model.SkipMalformed(event, err)
+		model.ReportMalformed(event, err)
+		return nil
 	case event.Type == model.TypeAssignmentCreated:
 		w.startExecution(assignment.RunID, event.Position)
 	case event.Type == model.TypeAssignmentRevoked:

@@ -86,7 +86,7 @@ func selectWriteRole(part api.StreamAppend) auth.Role {
 	}
 	kind, _ := model.SplitStream(part.Stream)
 	for _, added := range part.Events {
-		// Metadata can declare a newer event format, which suspends the realm's builds.
+		// Metadata can name the user of a registration, and suspends the builds of a node of format version 1.
 		if !slices.Contains(workerEventTypes[kind], added.Type) || added.Seal && kind != model.KindRun || len(added.Metadata) > 0 {
 			return auth.RoleAdmin
 		}

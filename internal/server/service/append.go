@@ -5,6 +5,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 // Append implements api.Store.
@@ -30,6 +31,7 @@ func (s *Service) Append(ctx context.Context, appends ...api.StreamAppend) ([]ap
 
 // AppendAsync implements Backend.
 func (s *Service) AppendAsync(ctx context.Context, requests []event.AppendRequest, done event.OutcomeHandler) {
+	requests = event.FilterRequests(requests, done, model.ValidateSeals)
 	localRequests := requests[:0]
 	for _, request := range requests {
 		if s.isLocal(request.Appends) {

@@ -199,7 +199,7 @@ func (p *ownPolicy) foldBuilds(runStep func(func() error) error) error {
 		err = runStep(func() (err error) {
 			page, err = own.ReadRange(request)
 			for index := 0; err == nil && index < len(page.Events); index++ {
-				err = p.ApplyEvent(page.Events[index])
+				p.ApplyEvent(page.Events[index])
 			}
 			return err
 		})

@@ -1,0 +1,24 @@
+# One build event ended every node
+
+Found by an independent model tester. A time with the offset `+24:00` in a site's outbox made each leader of headquarters panic.
+In a `ScheduleFired` event, it ended all nodes of its realm at the next checkpoint. Both repeated after every restart.
+
+**Cause.** `encoding/json` decodes that offset but does not encode it, `model.Encode` panics, and nothing recovered.
+
+**The same kind, found by reading and confirmed by tests that failed:**
+
+- 40 `ClockStepped` events moved a deadline below the year 0, with the same panic.
+- Half a megabyte of `<` in a rank, a cancel's message or a taint's reason exceeds the size of an event once it is escaped.
+  That stopped the imports from one realm, or all taints, for good.
+- The metadata `{"build_format": 2}` on any build event suspended the realm's builds for good. No release writes it, and format versions
+  and new event types do its job, so it is now ignored. `TestEventOfALaterReleaseSuspendsBuilds` asserted the suspension and is replaced.
+- A seal on a stream of the scheduler cannot be undone (by reading). Nodes now refuse it.
+
+**Fix.** `model.Decode` checks every time and each field that is copied into the state or another event, so logs that already have such an
+event are skipped past too. The fold, each step of the scheduler and the encoding of checkpoints recover from a panic.
+
+**Not fixed.** A seal on `scheduler/epoch` that the previous release accepted still stops that realm's builds.
+
+**Tests.** `damaged_events_test.go` in `internal/orchestrator`, and `TestSealOfABuildStreamThatNeverEndsIsRefused`.
+
+**Cost.** One pass of reflection over each decoded event; not measured. No format change.
