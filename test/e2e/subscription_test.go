@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -88,6 +89,32 @@ func fetchLiveHeapMebibytes(t *testing.T, node *fleet.Node) int {
 	return byteCount >> 20
 }
 
+// resumeAfterLongStall continues an HTTP subscription that the node has closed after its reader
+// left data unread for the documented 5 minutes. It passes on the end of any other subscription.
+func resumeAfterLongStall[Request any](
+	read func(context.Context, Request) iter.Seq2[api.Event, error], advance func(*Request, api.Event),
+) func(context.Context, Request) iter.Seq2[api.Event, error] {
+	return func(ctx context.Context, request Request) iter.Seq2[api.Event, error] {
+		return func(yield func(api.Event, error) bool) {
+			for isResuming := true; isResuming; {
+				var longestStall time.Duration
+				isResuming = false
+				for event, err := range read(ctx, request) {
+					isResuming = longestStall >= 5*time.Minute && errors.Is(err, io.ErrUnexpectedEOF)
+					start := time.Now()
+					if isResuming {
+						break
+					} else if !yield(event, err) {
+						return
+					}
+					longestStall = max(longestStall, time.Since(start))
+					advance(&request, event)
+				}
+			}
+		}
+	}
+}
+
 func TestStalledSubscribersCostBoundedMemoryAndResumeWithoutAGap(t *testing.T) {
 	t.Parallel()
 	const burstMebibytes = 800
@@ -95,9 +122,11 @@ func TestStalledSubscribersCostBoundedMemoryAndResumeWithoutAGap(t *testing.T) {
 	realm := realmFixture{Fleet: local, t: t, store: local.NewClient(fleet.HQ)}
 	var subscribers []func() api.Event
 	for _, driver := range realm.listDrivers("hq-1") {
+		readEvents := resumeAfterLongStall(driver.ReadEvents, func(request *api.ReadEventsRequest, last api.Event) { request.After = last.Cursor })
+		readStream := resumeAfterLongStall(driver.ReadStream, func(request *api.ReadStreamRequest, last api.Event) { request.From = new(last.Version + 1) })
 		subscribers = append(subscribers,
-			subscribe(t, driver.ReadEvents, api.ReadEventsRequest{After: 1, Wait: true}),
-			subscribe(t, driver.ReadStream, api.ReadStreamRequest{Stream: "hq/filler", Wait: true}))
+			subscribe(t, readEvents, api.ReadEventsRequest{After: 1, Wait: true}),
+			subscribe(t, readStream, api.ReadStreamRequest{Stream: "hq/filler", Wait: true}))
 	}
 	realm.appendMebibytes(1)
 	for _, receiveEvent := range subscribers {

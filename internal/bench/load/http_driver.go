@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -165,10 +166,16 @@ func (d *HTTPDriver) subscribe(ctx context.Context, path string, yield func(api.
 		return err
 	}
 	defer body.Close()
-	lines := bufio.NewScanner(body)
-	lines.Buffer(nil, 4*api.MaxEventBytes)
-	for lines.Scan() {
-		data, found := bytes.CutPrefix(lines.Bytes(), []byte("data: "))
+	lines := bufio.NewReader(body)
+	for {
+		// A line that the end of the connection has truncated is no event.
+		line, err := lines.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return io.ErrUnexpectedEOF
+		} else if err != nil {
+			return err
+		}
+		data, found := bytes.CutPrefix(line, []byte("data: "))
 		if !found {
 			continue
 		}
@@ -180,7 +187,6 @@ func (d *HTTPDriver) subscribe(ctx context.Context, path string, yield func(api.
 			return nil
 		}
 	}
-	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
 }
 
 func (d *HTTPDriver) fetchAnswer(ctx context.Context, method, path string, requestBody []byte) (answer httpAnswer, err error) {
