@@ -34,6 +34,8 @@ type Node struct {
 	DataLossCount int
 	// BootCount is the count of processes started so far.
 	BootCount int
+	// ExpectedError, if set, ends the process without a violation.
+	ExpectedError error
 
 	realm *Realm
 	// isJoining is DataLost for the empty disk of a node that is not an initial member.
@@ -125,7 +127,7 @@ func (n *Node) Start() {
 func (n *Node) CheckError(err error) bool {
 	if errors.Is(err, ErrPowerLoss) {
 		n.CutPower()
-	} else if errors.Is(err, syscall.EIO) {
+	} else if errors.Is(err, syscall.EIO) || err != nil && errors.Is(err, n.ExpectedError) {
 		n.Kill()
 	} else if err != nil {
 		n.realm.Scheduler.Failf("node %s: %w", n.Name, err)

@@ -30,6 +30,8 @@ type Realm struct {
 	// Intercept, if set, sees each message before the network. If it returns
 	// true, the message arrives only when it calls deliver.
 	Intercept func(from, to *Node, message wire.Message, deliver func()) bool
+	// ChecksAddresses drops each message that is not sent to the peer address in its receiver's own configuration.
+	ChecksAddresses bool
 	// Nodes has every machine, member or not.
 	Nodes []*Node
 
@@ -127,6 +129,9 @@ func (r *Realm) sendMessage(from *Node, envelope core.Envelope) {
 		}
 	}
 	to, data := r.FindNode(envelope.To), wire.AppendMessage(nil, &envelope.Message)
+	if r.ChecksAddresses && !slices.Contains(to.Config.Members, api.Member{Name: to.Name, PeerAddress: envelope.Address}) {
+		return
+	}
 	deliver := func() {
 		receiver := to.process
 		if receiver == nil {

@@ -85,7 +85,6 @@ func (c *Core) enterRealm(realmID uuid.UUID, membership wire.Membership) {
 
 // observeHeader learns from any message of this realm.
 func (c *Core) observeHeader(sender *peer, header wire.Header) {
-	sender.flags, sender.refused = header.Flags, false
 	if header.Version.After(sender.witnessed) {
 		sender.witnessed = header.Version
 	}

@@ -124,6 +124,9 @@ func (c *Core) advanceBootstrap(repeat bool) {
 
 // checkInitialMembers returns the members that have not completed the current phase of attempt.
 func (c *Core) checkInitialMembers(attempt *bootstrapAttempt) (pending []*peer, refusal *api.Error) {
+	if other := c.peers.findUnconfiguredRealmNode(); other != nil {
+		return nil, newBootstrappedError(other.name)
+	}
 	names := c.listConfiguredRoles()
 	for _, configured := range c.buildConfiguredMembership().Members {
 		name := configured.Name

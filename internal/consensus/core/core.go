@@ -189,7 +189,7 @@ func (c *Core) Receive(from string, message wire.Message) {
 	if c.stopped || sender == nil {
 		return
 	}
-	sender.lastMessage = c.now
+	sender.lastMessage, sender.hasRealm = c.now, message.RealmID != uuid.Nil
 	if prepared := c.state.Prepared; prepared != nil && prepared.RealmID == message.RealmID {
 		c.commitBootstrap()
 	}
@@ -200,6 +200,9 @@ func (c *Core) Receive(from string, message wire.Message) {
 		return
 	}
 	if sameRealm {
+		if !c.peers.isFromOtherProcess(sender, message) {
+			sender.flags, sender.refused = message.Flags, false
+		}
 		c.observeHeader(sender, message.Header)
 	}
 	if message.Control != nil {

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -21,11 +20,9 @@ type peer struct {
 	name string
 	id   uint64
 	// member is its entry in a known membership; nil for a node that only sent messages.
-	member          *wire.Member
-	address         string
-	reportedAddress string
-	// foreign means that it has another realm ID.
-	foreign bool
+	member *wire.Member
+	// hasRealm means that its last message had a realm ID, and foreign that it was another one.
+	hasRealm, foreign bool
 	// refused means that it has refused a connection since its last message.
 	refused     bool
 	flags       wire.Flags
@@ -48,6 +45,7 @@ type peer struct {
 	clockOffset    realmclock.Offset
 	hasClockOffset bool
 
+	addressState
 	replicationState
 }
 
@@ -111,27 +109,17 @@ func (t *peerTable) addMembers(membership wire.Membership) {
 	}
 }
 
-// resolveAddress prefers the configuration, so that an operator can readdress a
-// realm. For an added member the configuration may describe its predecessor.
-func (t *peerTable) resolveAddress(target *peer) {
-	configured := t.findConfigured(target.name).PeerAddress
-	switch {
-	case target.member == nil:
-		target.address = cmp.Or(configured, target.reportedAddress)
-	case target.member.Added && configured != target.member.PeerAddress:
-		target.address = cmp.Or(target.reportedAddress, target.member.PeerAddress)
-	default:
-		target.address = cmp.Or(configured, target.member.PeerAddress)
-	}
-	t.generation++
-}
-
 // isReachable reports whether messages pass in both directions between this node and the one called name.
 func (t *peerTable) isReachable(name string) bool {
 	if target := t.find(name); target != nil {
 		return target.answer != nil && !target.refused && t.now-target.lastAnswer < contactTimeout
 	}
 	return name == t.config.Node
+}
+
+// isFromOtherProcess reports whether message is a probe from another process than the one that answers for sender: a new boot or a clone.
+func (t *peerTable) isFromOtherProcess(sender *peer, message wire.Message) bool {
+	return message.Control != nil && message.Control.Probe != nil && t.isReachable(sender.name) && message.Control.Probe.Nonce != sender.answer.Nonce
 }
 
 func (t *peerTable) listUnreachableVoters() []string {
@@ -184,6 +172,7 @@ func (t *peerTable) recordAnswer(sender *peer, header wire.Header, answer *wire.
 	}
 	sender.answer, sender.answerHeader, sender.lastAnswer = answer, header, t.now
 	sender.flags, sender.refused = header.Flags, false
+	t.verifyAddress(sender)
 	if !header.Flags.Has(wire.FlagImpaired) {
 		sender.lastPresent = t.now
 	}

@@ -12,6 +12,7 @@ func (c *Core) probePeers() {
 		return
 	}
 	c.peers.removeIdleNonMembers()
+	c.peers.rotateAddresses()
 	c.updateClock() // An idle realm of one node has no other occasion to notice a step.
 	c.probeMembers()
 }
@@ -26,6 +27,9 @@ func (c *Core) probeMembers() {
 			c.sendProbe(known)
 		}
 	}
+	if !c.recovery.confirmed {
+		c.probeConfiguredNonMembers()
+	}
 }
 
 func (c *Core) sendProbe(receiver *peer) {
@@ -36,15 +40,12 @@ func (c *Core) sendProbe(receiver *peer) {
 }
 
 func (c *Core) receiveProbe(sender *peer, header wire.Header, probe *wire.Probe) {
-	if probe.Address != sender.reportedAddress {
-		sender.reportedAddress = probe.Address
-		c.peers.resolveAddress(sender)
-	}
+	c.peers.recordReportedAddress(sender, probe.Address)
 	c.answerProbe(sender, probe)
 	// The answer precedes this probe, so the exchange ends after one round.
 	answerIsOutdated := sender.answer == nil || sender.answer.Nonce != probe.Nonce ||
 		sender.answerHeader.RealmID != header.RealmID || c.hasClockStepped(sender, probe.WallMicros)
-	if sender.member != nil && answerIsOutdated {
+	if sender.member != nil && answerIsOutdated || sender.member == nil && probe.MembershipIndex > c.state.Membership.Index {
 		c.sendProbe(sender)
 	}
 }
@@ -111,6 +112,7 @@ func (c *Core) receiveAnswer(sender *peer, header wire.Header, answer *wire.Answ
 			c.markRolledBack(sender)
 		}
 		if answer.Membership != nil {
+			c.detectLaterMembership(*answer.Membership)
 			c.learnMembership(*answer.Membership)
 		}
 		c.finishMembershipChanges()

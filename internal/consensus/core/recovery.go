@@ -45,6 +45,8 @@ type recovery struct {
 	isMember bool
 	// machineLost means that the state machine is behind this node's own checkpoint.
 	machineLost bool
+	// wasConfirmed means that some registration of this process was confirmed.
+	wasConfirmed bool
 	registration
 }
 
@@ -81,7 +83,7 @@ func (r *recovery) advancePhase(localFlags wire.Flags, durableEpoch uint64) (has
 	switch {
 	case !r.isMember:
 		return false
-	case r.phase == phaseReading && r.hasSufficientAnswers(0, localFlags):
+	case r.phase == phaseReading && r.hasSufficientAnswers(0, localFlags) && !r.awaitsLaterMembership():
 		r.phase, r.epoch = phasePersisting, r.state.Epochs.Get(r.id)+1
 	case r.phase == phasePersisting && durableEpoch == r.epoch:
 		r.phase = phaseRegistering
@@ -95,7 +97,7 @@ func (r *recovery) advancePhase(localFlags wire.Flags, durableEpoch uint64) (has
 
 // confirm records that the node has applied its own barrier, which repairs all damage.
 func (r *recovery) confirm() {
-	r.confirmed, r.state.Damage = true, 0
+	r.confirmed, r.wasConfirmed, r.state.Damage = true, true, 0
 	r.voteFloor, r.state.VoteFloor = nil, nil
 }
 
@@ -175,6 +177,9 @@ func (r *recovery) findRealmToJoin() (_ uuid.UUID, _ wire.Membership, found bool
 			continue
 		}
 		realmID, membership := source.answerHeader.RealmID, *source.answer.Membership
+		if _, isMember := membership.Find(source.name); !isMember && r.findConfigured(source.name).Name == "" {
+			continue
+		}
 		hasAnswered := func(name string, expected uuid.UUID) bool {
 			voter := r.peers.find(name)
 			return voter != nil && voter.answer != nil && voter.answerHeader.RealmID == expected

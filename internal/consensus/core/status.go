@@ -91,12 +91,14 @@ func (c *Core) resolveMembers(membership wire.Membership) []api.Member {
 	members := make([]api.Member, 0, len(membership.Members))
 	for _, stored := range membership.Members {
 		member := stored.Member
-		if configured := c.findConfigured(member.Name); !stored.Added || member.Name == c.config.Node {
+		configured, known := c.findConfigured(member.Name), c.peers.find(member.Name)
+		hasMoved := known != nil && known.verifiedAddress != known.primaryAddress
+		if !stored.Added || member.Name == c.config.Node || hasMoved && known.verifiedAddress == configured.PeerAddress {
 			member.PeerAddress = cmp.Or(configured.PeerAddress, member.PeerAddress)
 			member.GRPCAddress = cmp.Or(configured.GRPCAddress, member.GRPCAddress)
 			member.HTTPAddress = cmp.Or(configured.HTTPAddress, member.HTTPAddress)
-		} else if known := c.peers.find(member.Name); known != nil {
-			member.PeerAddress = known.address
+		} else if hasMoved {
+			member.PeerAddress = known.verifiedAddress
 		}
 		members = append(members, member)
 	}
@@ -145,7 +147,7 @@ func (c *Core) isStalledFollower() bool {
 // checkAvailable returns nil if the node can serve, or is within leaderWaitTimeout of having been able to.
 func (c *Core) checkAvailable() *api.Error {
 	mayServeSoon := (c.hasRealm() || c.state.Prepared != nil) && c.now-c.lastServing < leaderWaitTimeout
-	if !c.stopped && !c.isStalledFollower() && (c.canServe() || mayServeSoon) {
+	if !c.stopped && !c.isStalledFollower() && !c.peers.isOutnumbered() && (c.canServe() || mayServeSoon) {
 		return nil
 	}
 	return c.newUnavailableError()
@@ -164,6 +166,8 @@ func (c *Core) describeUnavailability() string {
 		return "the WAL disk is full; free space on it"
 	case c.isStalledFollower():
 		return "the WAL disk is stalled"
+	case c.hasRealm() && c.peers.isOutnumbered():
+		return "more nodes with another realm ID list this node as a member than its realm has voters; stop them, or empty this node's data directory"
 	case c.canServe():
 		return ""
 	case !c.hasRealm():
@@ -174,6 +178,8 @@ func (c *Core) describeUnavailability() string {
 		return "the node is fetching a snapshot from its peers"
 	case c.raft == nil && slices.ContainsFunc(c.peers.all, func(known *peer) bool { return known.foreign }):
 		return "peers have another realm ID; empty the data directory of the node that does not belong to the realm"
+	case c.raft == nil && c.recovery.mayBeCopy() && c.recovery.hasSilentNewNode():
+		return "the data directory may be an old copy, and `members` lists a node that it does not know; start that node, or delete it from `members`"
 	case c.raft == nil:
 		return "the node waits for enough intact peers to register its boot"
 	case c.recovery.isDamaged():

@@ -58,7 +58,7 @@ func (r *recovery) learnVoteFloor(localLast wire.EntryID) {
 	if damage&wire.DamageCopy != 0 || !voters.HasMajority(hasSameDamage) {
 		r.lastUncommonDamage = r.now
 	}
-	if voters.HasMajority(isIntact) || !voters.HasAll(r.peers.isReachable) && r.now-r.lastUncommonDamage < r.config.GracePeriod {
+	if voters.HasMajority(isIntact) || r.awaitsLaterMembership() || !voters.HasAll(r.peers.isReachable) && r.now-r.lastUncommonDamage < r.config.GracePeriod {
 		return
 	}
 	if floor := r.findLatestLog(localLast); r.voteFloor == nil || *r.voteFloor != floor {

@@ -31,17 +31,24 @@ type link struct {
 	// established is nil while there is no connection.
 	established atomic.Pointer[connection]
 
-	mutex       sync.Mutex
-	address     string
-	queue       []wire.Message
-	queuedBytes int
+	mutex   sync.Mutex
+	address string
+	// cancelAttempt ends the current dial or connection.
+	cancelAttempt context.CancelFunc
+	queue         []wire.Message
+	queuedBytes   int
 }
 
 func (l *link) enqueue(address string, message wire.Message) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if address != l.address {
+		// Both links to a peer must reach the same process.
+		l.address = address
+		l.cancelAttempt()
+	}
 	if l.queuedBytes < maxQueuedBytes {
-		l.address, l.queue, l.queuedBytes = address, append(l.queue, message), l.queuedBytes+message.EstimateBytes()
+		l.queue, l.queuedBytes = append(l.queue, message), l.queuedBytes+message.EstimateBytes()
 	}
 }
 
@@ -87,9 +94,10 @@ func (l *link) writeInline() (isComplete bool) {
 
 func (l *link) run(ctx context.Context) {
 	for backoff := time.Duration(0); notify.WaitForSignal(ctx, l.queued); {
-		if conn, refused := l.dial(ctx); conn != nil {
+		attemptContext, address := l.startAttempt(ctx)
+		if conn, refused := l.dial(attemptContext, address); conn != nil {
 			connectedAt := time.Now()
-			l.sendUntilClosed(ctx, newConnection(conn))
+			l.sendUntilClosed(attemptContext, newConnection(conn))
 			if time.Since(connectedAt) > maxBackoff {
 				backoff = 0
 			}
@@ -110,12 +118,18 @@ func (l *link) run(ctx context.Context) {
 	}
 }
 
-func (l *link) dial(ctx context.Context) (conn *transport.Conn, refused bool) {
+// startAttempt returns the address to dial, and a context that ends when it changes.
+func (l *link) startAttempt(ctx context.Context) (_ context.Context, address string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.cancelAttempt()
+	ctx, l.cancelAttempt = context.WithCancel(ctx)
+	return ctx, l.address
+}
+
+func (l *link) dial(ctx context.Context, address string) (conn *transport.Conn, refused bool) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	l.mutex.Lock()
-	address := l.address
-	l.mutex.Unlock()
 	conn, err := l.config.Network.Dial(ctx, address, transport.Identity{Realm: l.config.Realm, Node: l.name}, Channel)
 	if err != nil {
 		slog.Debug("dialing a peer failed", "peer", l.name, "address", address, "error", err)

@@ -109,7 +109,7 @@ func (m *Mesh) Send(name, address string, message wire.Message) {
 }
 
 func (m *Mesh) startLink(name string) *link {
-	started := &link{config: &m.config, name: name, queued: make(chan struct{}, 1), peerStarted: make(chan struct{}, 1)}
+	started := &link{config: &m.config, name: name, cancelAttempt: func() {}, queued: make(chan struct{}, 1), peerStarted: make(chan struct{}, 1)}
 	m.senders.Go(func() { started.run(m.ctx) })
 	return started
 }

@@ -80,6 +80,19 @@ func TestMessagesOfAnySizeArriveInOrder(t *testing.T) {
 	})
 }
 
+func TestChangeOfAddressReplacesTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startMesh(t)
+		m.sendForward(1, 0)
+		<-m.messages
+		previous := m.network.lastConn.Load()
+		m.Send("peer", "moved:1", wire.Message{Forward: &wire.Forward{}})
+		m.Flush()
+		synctest.Wait()
+		require.NotSame(t, previous, m.network.lastConn.Load())
+	})
+}
+
 func TestSilentBulkConnectionDelaysNoOtherMessageAndIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := startMesh(t)
