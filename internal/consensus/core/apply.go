@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -173,7 +174,7 @@ func (c *Core) takeEntries() (entries []Entry) {
 			continue
 		}
 		payload, err := wire.DecodePayload(stored.GetData())
-		if err != nil {
+		if err := cmp.Or(wire.VerifyEntries(stored), err); err != nil {
 			c.failNode(fmt.Errorf("decode Raft entry %d: %w", stored.GetIndex(), err))
 			break
 		}

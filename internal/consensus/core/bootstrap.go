@@ -179,7 +179,7 @@ func (c *Core) commitBootstrap() {
 	c.persistCheckpoint(bootstrap.Checkpoint)
 	c.appendEntries([]*raftpb.Entry{{
 		Index: new(uint64(bootstrapEntryIndex)), Term: new(uint64(bootstrapTerm)),
-		Data: wire.AppendPayloadHeader(nil, bootstrap.Checkpoint.Membership.FormatVersion(), time.UnixMicro(bootstrap.Checkpoint.TimeMicros)),
+		Data: wire.SealPayload(wire.AppendPayloadHeader(nil, bootstrap.Checkpoint.Membership.FormatVersion(), time.UnixMicro(bootstrap.Checkpoint.TimeMicros))),
 	}})
 	c.setHardState(wire.HardState{Term: bootstrapTerm, Commit: bootstrapEntryIndex})
 	c.scanCommitted()

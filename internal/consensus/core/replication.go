@@ -147,7 +147,7 @@ func (c *Core) appendGroups() {
 			data = c.proposals.appendBatch(data, c.describeProposer())
 		}
 		// Raft copies data. If it drops the entry, a barrier resolves the batches like lost ones.
-		_ = c.raft.Propose(data)
+		_ = c.raft.Propose(wire.SealPayload(data))
 		if cap(data) <= 8*fullBatchBytes {
 			l.entryBuffer = data
 		}

@@ -2,7 +2,7 @@
 //
 // A node dials two connections to each peer, on demand, and only sends on them:
 // one for messages that can be large, one for all others. A frame is a uvarint
-// length and a wire.Message. An empty frame is a ping, which the receiver
+// length, a wire.Message and, from format.V2 on, its checksum. An empty frame is a ping, which the receiver
 // answers with one byte; a connection that stops answering or accepting bytes is replaced.
 package mesh
 
@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -147,12 +146,12 @@ func (m *Mesh) serveConnection(_ context.Context, conn *transport.Conn) {
 	defer context.AfterFunc(m.ctx, func() { _ = conn.Close() })()
 	m.endBackoff(conn.Remote.Node)
 	err := m.receiveFrames(conn, conn.Remote.Node)
-	if errors.Is(err, bincodec.ErrMalformed) || errors.Is(err, bincodec.ErrNewerFormat) {
+	if errors.Is(err, bincodec.ErrMalformed) || errors.Is(err, bincodec.ErrCorrupt) || errors.Is(err, bincodec.ErrNewerFormat) {
 		slog.Warn("closing a Raft connection", "peer", conn.Remote.Node, "error", err)
 	}
 }
 
-func (m *Mesh) receiveFrames(conn net.Conn, from string) error {
+func (m *Mesh) receiveFrames(conn *transport.Conn, from string) error {
 	reader := bufio.NewReaderSize(conn, readBufferBytes)
 	_ = conn.SetDeadline(time.Now().Add(receiveTimeout))
 	for {
@@ -167,7 +166,7 @@ func (m *Mesh) receiveFrames(conn net.Conn, from string) error {
 			}
 			continue
 		}
-		message, err := wire.DecodeMessage(frame)
+		message, err := decodeFrame(frame, conn.Format)
 		if err != nil {
 			return err
 		}

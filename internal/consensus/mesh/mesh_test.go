@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/transport"
 )
 
@@ -90,6 +92,30 @@ func TestChangeOfAddressReplacesTheConnection(t *testing.T) {
 		m.Flush()
 		synctest.Wait()
 		require.NotSame(t, previous, m.network.lastConn.Load())
+	})
+}
+
+func TestMessageWithAnyFlippedBitIsNotDelivered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startMesh(t)
+		sender := newConnection(&transport.Conn{Format: format.V2})
+		sender.lastPing = time.Now()
+		frame, _ := sender.encodeChunk([]wire.Message{{Forward: &wire.Forward{Term: 1, Batch: []byte("litres: 1000")}}})
+		deliver := func(frame []byte) {
+			client, server := net.Pipe()
+			go m.serveConnection(t.Context(), &transport.Conn{Conn: server, Format: format.V2})
+			go func() { _, _ = client.Write(frame) }()
+			synctest.Wait()
+			require.NoError(t, client.Close())
+		}
+		for bit := range 8 * len(frame) {
+			changed := slices.Clone(frame)
+			changed[bit/8] ^= 1 << (bit % 8)
+			deliver(changed)
+			require.Empty(t, m.messages, "bit %d", bit)
+		}
+		deliver(frame)
+		require.Len(t, m.messages, 1)
 	})
 }
 

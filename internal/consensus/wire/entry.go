@@ -2,15 +2,21 @@ package wire
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/format"
 )
 
-// Payload is the data of a normal Raft entry: a time, followed by batches. The
-// bootstrap entry has no batch.
+// payloadChecksumBytes is the length of the checksum that follows the time from format.V2 on.
+const payloadChecksumBytes = 4
+
+// Payload is the data of a normal Raft entry: a time and a checksum, followed by
+// batches. The bootstrap entry has no batch.
 type Payload struct {
 	// Format is the realm's format version when the leader created the entry.
 	Format  format.Version
@@ -28,9 +34,48 @@ type Batch struct {
 	CommandCount int
 }
 
-// AppendPayloadHeader starts a Payload. Encoded batches follow it.
+// AppendPayloadHeader starts a Payload. Encoded batches follow it, and SealPayload completes it.
 func AppendPayloadHeader(buffer []byte, version format.Version, commitTime time.Time) []byte {
-	return binary.AppendVarint(append(buffer, byte(version)), commitTime.UnixMicro())
+	buffer = binary.AppendVarint(append(buffer, byte(version)), commitTime.UnixMicro())
+	if version >= format.V2 {
+		buffer = append(buffer, make([]byte, payloadChecksumBytes)...)
+	}
+	return buffer
+}
+
+// computePayloadChecksum returns the checksum field of the encoded Payload data, and the value
+// that it must have. The field is nil if data has none, or is of a newer format.
+func computePayloadChecksum(data []byte) (field []byte, checksum uint32) {
+	if len(data) == 0 || data[0] < byte(format.V2) || data[0] > byte(format.Newest) {
+		return nil, 0
+	}
+	_, timeBytes := binary.Varint(data[1:])
+	start := 1 + timeBytes
+	if timeBytes <= 0 || len(data) < start+payloadChecksumBytes {
+		return nil, 0 // DecodePayload refuses it.
+	}
+	return data[start:][:payloadChecksumBytes], bincodec.Checksum(data[:start]) ^ bincodec.Checksum(data[start+payloadChecksumBytes:])
+}
+
+// SealPayload stores the checksum of the encoded Payload data in it, and returns data.
+func SealPayload(data []byte) []byte {
+	if field, checksum := computePayloadChecksum(data); field != nil {
+		binary.LittleEndian.PutUint32(field, checksum)
+	}
+	return data
+}
+
+// VerifyEntries returns bincodec.ErrCorrupt if one of entries has changed since its leader sealed it.
+func VerifyEntries(entries ...*raftpb.Entry) error {
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryNormal {
+			continue
+		}
+		if field, checksum := computePayloadChecksum(entry.GetData()); field != nil && binary.LittleEndian.Uint32(field) != checksum {
+			return fmt.Errorf("%w: Raft entry %d does not match its checksum", bincodec.ErrCorrupt, entry.GetIndex())
+		}
+	}
+	return nil
 }
 
 // ReadPayloadMicros returns the Time of an encoded Payload in Unix microseconds, without decoding its batches.
@@ -59,7 +104,7 @@ func DecodeBatch(data []byte) (Batch, error) {
 	return batch, reader.Finish()
 }
 
-// DecodePayload decodes the data of a normal Raft entry.
+// DecodePayload decodes the data of a normal Raft entry. VerifyEntries checks its checksum.
 func DecodePayload(data []byte) (Payload, error) {
 	reader := bincodec.NewReader(data)
 	version := format.Version(reader.Byte())
@@ -67,6 +112,9 @@ func DecodePayload(data []byte) (Payload, error) {
 		return Payload{}, err
 	}
 	payload := Payload{Format: version, Time: time.UnixMicro(reader.Varint()).UTC()}
+	if version >= format.V2 {
+		reader.Raw(payloadChecksumBytes)
+	}
 	for reader.Len() > 0 {
 		batch := readBatchHeader(reader)
 		payload.Batches, payload.Commands = append(payload.Batches, batch), slices.Grow(payload.Commands, batch.CommandCount)

@@ -123,7 +123,10 @@ func DecodeMessage(data []byte) (Message, error) {
 	if message.Raft == nil && message.Forward == nil && message.Control == nil {
 		reader.Fail()
 	}
-	return message, reader.Finish()
+	if err := reader.Finish(); err != nil || message.Raft.GetType() != raftpb.MsgApp {
+		return message, err
+	}
+	return message, VerifyEntries(message.Raft.GetEntries()...)
 }
 
 func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+
 	"github.com/google/uuid"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -117,7 +119,7 @@ func DecodeRecord(data []byte) (*Record, error) {
 		ResetsLog:  reader.Bool(),
 		Entries:    readEntries(reader),
 	}
-	return record, reader.Finish()
+	return record, cmp.Or(reader.Finish(), VerifyEntries(record.Entries...))
 }
 
 // SpliceEntries returns log with entries in place of everything from their first
