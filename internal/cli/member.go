@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/fleet"
 )
 
@@ -34,7 +36,7 @@ func newMemberListCommand() *cobra.Command {
 		Args:  rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return withClient(command, "", func(ctx context.Context, admin *client.Client) error {
-				status, err := admin.Status(ctx)
+				status, err := fetchCurrentStatus(ctx, admin)
 				if err != nil {
 					return err
 				}
@@ -46,6 +48,20 @@ func newMemberListCommand() *cobra.Command {
 				})
 			})
 		},
+	}
+}
+
+// fetchCurrentStatus waits for an election, and fails if the answering node still follows no leader.
+func fetchCurrentStatus(ctx context.Context, admin *client.Client) (api.Status, error) {
+	const pollInterval = 200 * time.Millisecond
+	for deadline := time.Now().Add(nodeStatusTimeout); ; {
+		status, err := admin.Status(ctx)
+		if err != nil || status.Leader != "" && status.State != api.StateRecovering {
+			return status, err
+		}
+		if time.Now().After(deadline) || notify.Sleep(ctx, pollInterval) != nil {
+			return status, api.Errorf(api.CodeUnavailable, "the member list of node %s may be outdated: %s; `realmlog status` shows it anyway", status.Node, status.Detail)
+		}
 	}
 }
 

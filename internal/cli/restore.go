@@ -238,11 +238,11 @@ func (r *restoration) copyMirror(ctx context.Context, source api.Maintenance, se
 	}
 }
 
-func (r *restoration) waitForReadiness(name string, node *client.Client) error {
+func (r *restoration) waitForReadiness(realm, name string, node *client.Client) error {
 	progress := newProgressLine(r.command)
 	defer progress.clear()
 	for {
-		if status, _ := node.Status(r.command.Context()); status.Ready {
+		if status, _ := fetchMemberStatus(r.command.Context(), node, realm, name); status.Ready {
 			return nil
 		}
 		progress.update("waiting until %s has a copy; interrupting is safe", name)

@@ -80,7 +80,7 @@ func fetchNodeStatuses(command *cobra.Command, status api.Status) []nodeStatus {
 			nodes[index] = summarizeNode(member, status)
 		case !noDiscovery:
 			group.Go(func() {
-				status, err := fetchNodeStatus(command, member)
+				status, err := fetchNodeStatus(command, status.Realm, member)
 				if err != nil {
 					status = api.Status{State: stateUnreachable, Detail: err.Error()}
 				}
@@ -97,7 +97,7 @@ func newNodeClient(command *cobra.Command, member api.Member) (*client.Client, e
 	return newClient(command, client.Config{Endpoints: []string{member.GRPCAddress}, DisableDiscovery: true, RetryTimeout: -1})
 }
 
-func fetchNodeStatus(command *cobra.Command, member api.Member) (api.Status, error) {
+func fetchNodeStatus(command *cobra.Command, realm string, member api.Member) (api.Status, error) {
 	node, err := newNodeClient(command, member)
 	if err != nil {
 		return api.Status{}, err
@@ -105,7 +105,16 @@ func fetchNodeStatus(command *cobra.Command, member api.Member) (api.Status, err
 	defer node.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), nodeStatusTimeout)
 	defer cancel()
-	return node.Status(ctx)
+	return fetchMemberStatus(ctx, node, realm, member.Name)
+}
+
+// fetchMemberStatus fails if node is not the member name of realm, as when another node has taken over its address.
+func fetchMemberStatus(ctx context.Context, node *client.Client, realm, name string) (api.Status, error) {
+	status, err := node.Status(ctx)
+	if err == nil && (status.Realm != realm || status.Node != name) {
+		return api.Status{}, fmt.Errorf("node %q of realm %q answers at the address of node %q of realm %q", status.Node, status.Realm, name, realm)
+	}
+	return status, err
 }
 
 func summarizeNode(member api.Member, status api.Status) nodeStatus {

@@ -43,20 +43,20 @@ func newVerifyCommand() *cobra.Command {
 
 // visitNodes calls visit with a client for each member of the realm of store in
 // turn. With --no-discovery it visits only the node that store uses.
-func visitNodes(command *cobra.Command, store *client.Client, visit func(name string, node *client.Client) error) error {
+func visitNodes(command *cobra.Command, store *client.Client, visit func(realm, name string, node *client.Client) error) error {
 	status, err := store.Status(command.Context())
 	if err != nil {
 		return err
 	}
 	if noDiscovery, _ := command.Flags().GetBool("no-discovery"); noDiscovery || len(status.Members) == 0 {
-		return visit(status.Node, store)
+		return visit(status.Realm, status.Node, store)
 	}
 	for _, member := range status.Members {
 		node, err := newNodeClient(command, member)
 		if err != nil {
 			return err
 		}
-		err = visit(member.Name, node)
+		err = visit(status.Realm, member.Name, node)
 		if _ = node.Close(); err != nil {
 			return err
 		}
@@ -67,11 +67,15 @@ func visitNodes(command *cobra.Command, store *client.Client, visit func(name st
 func verifyRealm(command *cobra.Command, store *client.Client) error {
 	var reports []api.VerifyReport
 	problemCount := 0
-	err := visitNodes(command, store, func(name string, node *client.Client) error {
+	err := visitNodes(command, store, func(realm, name string, node *client.Client) error {
 		progress := newProgressLine(command)
 		defer progress.clear()
 		progress.update("verifying %s", name)
-		report, err := node.Verify(command.Context())
+		var report api.VerifyReport
+		_, err := fetchMemberStatus(command.Context(), node, realm, name)
+		if err == nil {
+			report, err = node.Verify(command.Context())
+		}
 		if err != nil {
 			report = api.VerifyReport{Node: name, Logs: []api.LogReport{}, Problems: []string{err.Error()}}
 		}

@@ -1,0 +1,19 @@
+# A copy from before the growth led a second realm
+
+An independent model tester found it. A realm grew from one node to five, and the first node restarted on a copy from before that. It elected itself, read
+version 0 after version 3 was acknowledged, and acknowledged appends that the realm never got.
+
+**Cause.** The node knew that it was a copy, but "all voters are reachable" was judged by the membership inside the copy: itself.
+
+**Fix** (`core/discovery.go`). Unless a majority of confirmed voters has answered, a copy neither registers nor takes a vote floor
+during the first 5 s, nor while a configured node that it has never known is silent. A disk without a sign of a copy waits for such
+nodes for 5 s. A sole voter that has served and then hears of a later membership ends as diverged, and keeps its appends as a discarded set.
+
+Two variants were rejected by reasoning. Waiting for every configured node would stop a moved realm whose files still list a removed one,
+so nodes with a known boot epoch are exempt. Letting any node end on a contradicting membership would let one forked node end the real realm.
+
+**Tests.** `TestDiskFromBeforeTheGrowthDoesNotLeadASecondRealm` and `TestSoleVoterStopsWhenAPeerHasALaterMembership` failed before.
+
+**Cost.** A realm whose directories were all copied or touched resumes no earlier than 5 s after the start, also one of a single node.
+
+**Limit.** With both the disk and `members` from before the growth, and no contact for 5 s, nothing tells the node from a realm of one that was moved.
