@@ -36,9 +36,11 @@ func (q *query) diagnosePartition(name string) (result diagnosis, err error) {
 	var jobs, definedJobs model.JobSet
 	var discoveredInputs []string
 	if partition.Realm(name) != q.config.Realm {
-		result.Head, err = q.reader.ReadPartition(name)
-		if err == nil || model.IsNotExported(err) {
+		result.Head, err = q.readCachedHead(name)
+		if err == nil {
 			result.isFiltered, err = q.isFiltered(partition.Realm(name))
+		} else if model.IsNotExported(err) {
+			result.isFiltered, err = true, nil
 		}
 		if err != nil || result.isFiltered {
 			return result, err

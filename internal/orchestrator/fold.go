@@ -41,6 +41,8 @@ type fold struct {
 	malformedLog rate.Sometimes
 	// floor is where skipDeletedEvents last continued.
 	floor api.Position
+	// declaredImportCount is the size of State.Imports at the last declareOrigins.
+	declaredImportCount int
 }
 
 func (f *fold) withLock(use func()) {
@@ -75,8 +77,19 @@ func (f *fold) withState(ctx context.Context, use func(*model.State)) (err error
 		}
 		reachedEnd = page.End
 	}
+	f.declareOrigins()
 	use(f.current.State)
 	return nil
+}
+
+// declareOrigins keeps a realm that was restored without its mirrors from taking an origin that has not reconnected for one that does not exist.
+func (f *fold) declareOrigins() {
+	if state := f.current.State; f.config.DeclareOrigin != nil && len(state.Imports) != f.declaredImportCount {
+		f.declaredImportCount = len(state.Imports)
+		for _, origin := range state.ListKnownOrigins() {
+			f.config.DeclareOrigin(origin)
+		}
+	}
 }
 
 // awaitState blocks until condition holds for the state at the end of this node's log.

@@ -44,6 +44,8 @@ type Config struct {
 	TrustedRealms                   []string
 	// AreExported is as in scheduler.Environment.
 	AreExported func(realm string, partitions []string) (bool, error)
+	// DeclareOrigin makes the node list origin among its mirrors before that has connected. It may be nil.
+	DeclareOrigin func(origin string)
 	// ReadBuildState returns the last position that retention has deleted, and the encoded model.Checkpoint of that prefix. It may be nil.
 	ReadBuildState func() (api.Position, []byte, error)
 	// ReadListStart returns the commit time from which lists of the own realm include ended items. It may be nil.

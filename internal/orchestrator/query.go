@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 // inputsPerRead is the count of inputs that cost as much to expand or decode as one read of a stream.
@@ -19,6 +21,8 @@ type query struct {
 	*Orchestrator
 	ctx    context.Context
 	reader model.Reader
+	// mirrorReader caches the result of selectInputReader for other realms.
+	mirrorReader model.Reader
 	// confirmedRealms have had their first read.
 	confirmedRealms map[string]bool
 	remoteStates    map[string]*model.State
@@ -49,12 +53,33 @@ func (q *query) readCachedHead(name string) (model.PartitionHead, error) {
 	if head, found := q.heads[name]; found {
 		return head, nil
 	}
-	head, err := q.reader.ReadPartition(name)
+	reader, err := q.selectInputReader(partition.Realm(name))
+	if err != nil {
+		return model.PartitionHead{}, err
+	}
+	head, err := reader.ReadPartition(name)
 	if err == nil {
 		head.Inputs = nil
 		q.heads[name] = head
 	}
 	return head, err
+}
+
+// selectInputReader returns a reader that shows the partitions of realm as the local scheduler sees them.
+func (q *query) selectInputReader(realm string) (model.Reader, error) {
+	if realm == q.config.Realm {
+		return q.reader, nil
+	}
+	if q.mirrorReader == nil {
+		var imports map[string]model.ImportCursor
+		err := q.withState(q.config.Realm, func(state *model.State) { imports = maps.Clone(state.Imports) })
+		topology, topologyErr := q.readStaleTopology(q.ctx)
+		if err := cmp.Or(err, topologyErr); err != nil {
+			return nil, err
+		}
+		q.mirrorReader = q.reader.SkipOutdatedPartitions(imports, topology)
+	}
+	return q.mirrorReader, nil
 }
 
 // confirmRealm makes the first read of realm, unless it has been made.

@@ -98,6 +98,12 @@ func (s *Shipper) sampleStatus(now time.Time) {
 	}
 }
 
+// DeclareOrigin lists origin among the mirrors of this node before it has connected.
+func (s *Shipper) DeclareOrigin(origin string) {
+	s.mirrors.AddOrigin(origin)
+	s.requestStep()
+}
+
 // Mirrors returns the status of every mirror, sorted by realm.
 func (s *Shipper) Mirrors() []api.MirrorStatus {
 	// The coordinator adds a committed origin only in its next step, which a read barrier does not wait for.

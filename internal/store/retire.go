@@ -12,7 +12,7 @@ func (s *Store) RetireRealm(ctx context.Context, request api.RetireRequest) (api
 	retirement := api.Retirement{Realm: request.Realm, Retired: !request.Undo}
 	err := s.readOnce(ctx, false, func(view *machine.View) error {
 		origin, isMirrored := view.Origin(request.Realm)
-		if !isMirrored {
+		if !isMirrored && !s.machine.IsDeclared(request.Realm) {
 			return api.Errorf(api.CodeUnknownRealm, "realm %.80q is not mirrored here; `realmlog status` lists the mirrors", request.Realm)
 		}
 		retirement.Position = origin.Watermark.Position

@@ -92,6 +92,8 @@ func (s *State) applySchedulerEvent(event api.Event) error {
 		s.EndsSinceListing = 0
 	case ScanStream(s.Realm):
 		return s.applyScanEvent(event)
+	case RelayedStream(s.Realm):
+		return applyData(event, TypeMirrorsDeclared, func(declared MirrorsDeclared) { s.RetiredOrigins = declared.Retired })
 	case InboxStream(s.Realm):
 		return applyData(event, TypeStreamImported, s.applyImport)
 	}

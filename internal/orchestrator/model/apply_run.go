@@ -117,7 +117,7 @@ func (s *State) endRun(run *Run, outcome RunOutcome, endedAt time.Time) {
 		s.decideTarget(run.Partition, WantOutcome{State: api.WantCanceled, RunID: run.ID, Message: outcome.Message})
 	case outcome.Reason == ReasonInputsDeleted:
 		s.delayRetry(target, endedAt, min(max(2*target.RetryDelay, minDeletedInputsDelay), maxDeletedInputsDelay))
-	case outcome.ConsumesAttempt():
+	case outcome.ConsumesAttempt() && !s.recordLostOutputs(target, run, outcome):
 		s.retryOrFail(target, run, outcome, endedAt)
 	}
 	s.releaseTarget(run.Partition)

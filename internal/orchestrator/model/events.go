@@ -187,6 +187,8 @@ type RunScheduled struct {
 	// OmittedInputs are the optional inputs that the run lacks. Warning becomes the Message of its instance.
 	OmittedInputs []string `json:"omitted_inputs,omitempty"`
 	Warning       string   `json:"warning,omitempty"`
+	// OutputWorkers has, by local input with an output above api.MaxOutputBytes, the worker that wrote it, unless that run is deleted.
+	OutputWorkers map[string]string `json:"output_workers,omitempty"`
 	// WorkerUser registered Worker. If it is set, no other user with the worker role may write for the run.
 	WorkerUser string `json:"worker_user,omitempty"`
 	// CheckedPosition is that of the State whose taints a LineageCheck found not to reach the run.
@@ -201,6 +203,8 @@ type RunOutcome struct {
 	Message string       `json:"message,omitempty"`
 	Missing []string     `json:"missing,omitempty"`
 	Output  *api.Output  `json:"output,omitempty"`
+	// AbsentInputs are the inputs whose output the worker did not find in its output directory.
+	AbsentInputs []string `json:"absent_inputs,omitempty"`
 }
 
 // NewRunFailure returns a failure with a formatted message.
@@ -365,7 +369,8 @@ func (c ImportCursor) Equal(other ImportCursor) bool {
 
 // MirrorsDeclared is the data of RelayedStream.
 type MirrorsDeclared struct {
-	Realms []string `json:"realms"`
+	Realms  []string `json:"realms"`
+	Retired []string `json:"retired,omitempty"`
 }
 
 // StateTypes relates states to the types of the events that cause them, one to one.

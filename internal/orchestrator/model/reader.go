@@ -152,6 +152,16 @@ func (r Reader) ReadWant(realm, id string) (*Want, error) {
 	return want, nil
 }
 
+// ReadScheduledRun returns the first event of a run, or the zero value if the run does not exist, is malformed or is deleted.
+func (r Reader) ReadScheduledRun(realm, id string) (RunScheduled, error) {
+	first, _, err := r.ReadEvent(KindRun.Stream(realm, id), 0)
+	scheduled, _ := Decode[RunScheduled](first)
+	if IsUnreadable(err) {
+		err = nil
+	}
+	return scheduled, IgnoreDeleted(err)
+}
+
 // ReadImportPosition returns the position at which owner has imported the want of origin, or 0.
 func (r Reader) ReadImportPosition(owner, origin string, want EarlyWant) (api.Position, error) {
 	first, _, err := r.ReadEvent(KindWant.Stream(owner, ImportedID(origin, want.ID)), 0)

@@ -39,6 +39,8 @@ type State struct {
 	Timeline Timeline
 	// Imports is keyed by another realm's stream.
 	Imports map[string]ImportCursor
+	// RetiredOrigins is that of the last MirrorsDeclared event.
+	RetiredOrigins []string `json:",omitempty"`
 	// OutgoingTaints name other realms' partitions. One is removed once its owner has applied it and the invalidations are imported.
 	OutgoingTaints map[string]*Taint
 	// LastTaintPosition is that of the last TaintCreated event.
@@ -126,6 +128,9 @@ type Target struct {
 	RetryDelay       time.Duration
 	RetryPosition    api.Position
 	DiscoveredInputs []string
+	// LostInputs are those of the last failed run whose outputs are lost. LostOutputRunCount counts such runs, which use no attempt.
+	LostInputs         []api.Instance `json:",omitempty"`
+	LostOutputRunCount int            `json:",omitempty"`
 	// LastRunEnd is the position at which its last run ended.
 	LastRunEnd api.Position
 }

@@ -275,10 +275,9 @@ func (s *Scheduler) taintEarlyBuild(batch *model.Batch, name string, rebuilds bo
 
 // readFirstWant returns the oldest want for which a run was scheduled, or nil if that is deleted.
 func (s *Scheduler) readFirstWant(runID string) (*model.Want, error) {
-	event, _, err := s.environment.Reader.ReadEvent(model.KindRun.Stream(s.state.Realm, runID), 0)
-	scheduled, _ := model.Decode[model.RunScheduled](event) // A missing or malformed run has no wants.
+	scheduled, err := s.environment.Reader.ReadScheduledRun(s.state.Realm, runID)
 	if len(scheduled.WantIDs) == 0 {
-		return nil, model.IgnoreDeleted(err)
+		return nil, err
 	}
 	return s.environment.Reader.ReadWant(s.state.Realm, scheduled.WantIDs[0])
 }

@@ -83,7 +83,7 @@ func (s *Scheduler) importOrigin(key model.Key, origin string) (importsJobs bool
 func (s *Scheduler) readUnimported(stream string) (api.StreamPage, error) {
 	request := api.ReadStreamRequest{Stream: stream, Limit: maxImportEvents}
 	if imported, found := s.state.Imports[stream]; found {
-		_, current, err := s.readImportCursor(stream, imported.Version)
+		_, current, err := s.environment.Reader.ReadImportCursor(stream, imported.Version)
 		if current == nil {
 			return api.StreamPage{}, err
 		}
@@ -95,15 +95,6 @@ func (s *Scheduler) readUnimported(stream string) (api.StreamPage, error) {
 	return s.environment.Reader.ReadPage(request)
 }
 
-// readImportCursor returns the last event of stream with at most the given version, and its cursor, or else nil.
-func (s *Scheduler) readImportCursor(stream string, version api.Version) (api.Event, *model.ImportCursor, error) {
-	page, err := s.environment.Reader.ReadPage(api.ReadStreamRequest{Stream: stream, From: new(version), Backward: true, Limit: 1})
-	if len(page.Events) == 0 {
-		return api.Event{}, nil, err
-	}
-	return page.Events[0], new(newImportCursor(page.Events[0], page.History)), nil
-}
-
 // isOtherHistory reports whether current, whose version is at most that of imported, shows that the
 // origin has lost the imported event. Times are compared too, because a cursor of format version 1 has no history.
 func isOtherHistory(current, imported model.ImportCursor) bool {
@@ -111,10 +102,6 @@ func isOtherHistory(current, imported model.ImportCursor) bool {
 		return !current.Time.Equal(imported.Time) || imported.EventID != "" && current.EventID != imported.EventID
 	}
 	return imported.History != 0 && current.History != imported.History || current.Time.After(imported.Time)
-}
-
-func newImportCursor(event api.Event, history api.HistoryID) model.ImportCursor {
-	return model.ImportCursor{Stream: event.Stream, Version: event.Version, Time: event.Time, EventID: event.ID, History: history}
 }
 
 // importEvents records the effects of events and the cursor in one append.
@@ -129,7 +116,7 @@ func (s *Scheduler) importEvents(key model.Key, page api.StreamPage, importEvent
 		if err := importEvent(batch, events[0]); err != nil {
 			return err
 		}
-		cursor = newImportCursor(events[0], page.History)
+		cursor = model.NewImportCursor(events[0], page.History)
 	}
 	batch.RecordImport(cursor)
 	return nil
@@ -199,16 +186,9 @@ func (s *Scheduler) generateCascadeID(origin string) string {
 	return model.GeneratedIDPrefix + "cascade:" + origin + ":" + s.generateID()
 }
 
-// readPastInvalidations is a model.Reader that never shows an instance as built
-// after its taint has been imported. Only the mirror of a node that has just
-// become the leader can be that far behind, and then the read waits.
+// readPastInvalidations is the model.Reader for the partitions that runs read.
 func (s *Scheduler) readPastInvalidations(request api.ReadStreamRequest) (api.StreamPage, error) {
-	origin, _ := api.SplitStream(request.Stream)
-	if imported, found := s.state.Imports[model.InvalidationStream(origin)]; found {
-		last, _, err := s.environment.Reader.ReadEvent(imported.Stream, imported.Version)
-		request.Stale = err == nil && last.Version == imported.Version
-	}
-	return s.environment.Reader(request)
+	return s.environment.Reader.SkipOutdatedPartitions(s.state.Imports, s.topology)(request)
 }
 
 // declareMirrors lets realms without a direct link to this one see that their requests are read.
@@ -216,8 +196,19 @@ func (s *Scheduler) readPastInvalidations(request api.ReadStreamRequest) (api.St
 func (s *Scheduler) declareMirrors() error {
 	stream := model.RelayedStream(s.state.Realm)
 	declared, _, err := model.ReadLatest[model.MirrorsDeclared](s.environment.Reader, stream, model.TypeMirrorsDeclared)
-	if err == nil && len(s.state.Jobs) > 0 && !slices.Equal(declared.Realms, s.topology.Mirrored) {
-		s.addDecision(relayedKey).Add(stream, api.AnyVersion, model.TypeMirrorsDeclared, model.MirrorsDeclared{Realms: s.topology.Mirrored})
+	current := model.MirrorsDeclared{Realms: s.topology.Mirrored, Retired: s.listRetiredOrigins()}
+	if err == nil && (len(s.state.Jobs) > 0 && !slices.Equal(declared.Realms, current.Realms) || s.hasEpoch && !slices.Equal(declared.Retired, current.Retired)) {
+		s.addDecision(relayedKey).Add(stream, api.AnyVersion, model.TypeMirrorsDeclared, current)
 	}
 	return err
+}
+
+// listRetiredOrigins includes the realms that were retired before a restore without the mirrors.
+func (s *Scheduler) listRetiredOrigins() []string {
+	origins := slices.Concat(s.state.RetiredOrigins, s.topology.Mirrored)
+	slices.Sort(origins)
+	return slices.DeleteFunc(slices.Compact(origins), func(origin string) bool {
+		mirror, isMirrored := s.topology.Statuses[origin]
+		return isMirrored && !mirror.Retired
+	})
 }

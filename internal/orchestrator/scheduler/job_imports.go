@@ -33,7 +33,7 @@ func (s *Scheduler) importJobs(key model.Key, origin string) (changesJobs bool, 
 	if !s.isTrusted(origin) {
 		return false, nil
 	}
-	catalog, latest, err := s.readImportCursor(model.CatalogStream(origin), api.StreamEnd)
+	catalog, latest, err := s.environment.Reader.ReadImportCursor(model.CatalogStream(origin), api.StreamEnd)
 	if latest == nil {
 		return false, err
 	}

@@ -39,7 +39,7 @@ type audit struct {
 
 // auditHistory advances the audit of origin, and reports whether it has ended.
 func (s *Scheduler) auditHistory(key model.Key, origin string) (hasEnded bool, err error) {
-	_, history, err := s.readImportCursor(model.HistoryStream(origin), api.StreamEnd)
+	_, history, err := s.environment.Reader.ReadImportCursor(model.HistoryStream(origin), api.StreamEnd)
 	if history == nil {
 		return err == nil, err
 	}

@@ -15,7 +15,8 @@ const maxRecordedWantIDs = 500
 // candidate is a partition that needs only a slot.
 type candidate struct {
 	model.Resolution
-	rank *model.Rank
+	rank          *model.Rank
+	outputWorkers map[string]string
 }
 
 // evaluatePartition makes the decisions that a partition needs before it can run. It returns nil unless there are none.
@@ -175,8 +176,10 @@ func (s *Scheduler) resolveTarget(v *vertex, target *model.Target) (*candidate, 
 		return nil, err
 	case resolution.Head.State == api.PartitionBuilt:
 		s.endWantsBefore(v.name, currentEnd, model.WantOutcome{State: api.WantSatisfied, RunID: resolution.Head.RunID})
+	case s.taintLostInputs(v.name, target, resolution.Inputs):
 	case !target.RetryAt.After(s.environment.RealmTime) && s.state.FindRevokedRun(v.name) == nil:
-		return &candidate{resolution, v.demand.rank}, nil
+		outputWorkers, err := s.environment.Reader.ReadOutputWorkers(s.state.Realm, resolution.Inputs)
+		return &candidate{resolution, v.demand.rank, outputWorkers}, err
 	}
 	return nil, nil
 }
@@ -242,7 +245,7 @@ func (s *Scheduler) scheduleRun(name string, ready *candidate, worker *model.Wor
 		Partition: name, Worker: worker.Name, WorkerUser: worker.User, Attempt: target.FailedAttempts + 1,
 		Job: ready.Job.Info, Parameters: ready.Parameters, Inputs: ready.Inputs, DiscoveredInputs: target.DiscoveredInputs,
 		CheckedPosition: s.state.Position, Background: ready.rank.Background, WantIDsTruncated: len(target.Wants) > maxRecordedWantIDs,
-		OmittedInputs: ready.Omitted, Warning: model.DescribeMixedVersions(ready.Inputs),
+		OutputWorkers: ready.outputWorkers, OmittedInputs: ready.Omitted, Warning: model.DescribeMixedVersions(ready.Inputs),
 		HeartbeatInterval: api.Duration(s.config.HeartbeatInterval), LeaseTimeout: api.Duration(s.config.LeaseTimeout),
 	}
 	for _, want := range target.Wants[:min(len(target.Wants), maxRecordedWantIDs)] {

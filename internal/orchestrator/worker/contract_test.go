@@ -57,7 +57,7 @@ func TestOutputsReachDeclaredAndDiscoveredConsumers(t *testing.T) {
 func TestLargeOutputIsRecordedByURIAndHash(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 0)
-	stop, wait := f.startWorker("first")
+	f.startWorker("first")
 	f.startJob("large", `head -c 16777217 /dev/zero > "$REALMLOG_OUTPUT"`)
 	f.startJob("external", `printf '{"output": {"uri": "s3://bucket/key", "size_bytes": 1, "sha256": "%064d"}}' 0 > "$REALMLOG_RESULT"`)
 	f.startJob("hash", `grep -q s3://bucket/key "$REALMLOG_INPUT_MANIFEST"; sha256sum < "$REALMLOG_INPUT_DIR/site/large" > "$REALMLOG_OUTPUT"`, setInputs("large", "external"))
@@ -66,8 +66,8 @@ func TestLargeOutputIsRecordedByURIAndHash(t *testing.T) {
 	require.Regexp(t, "^file://", large.URI)
 	require.Contains(t, string(f.awaitOutput("hash").Data), large.SHA256)
 
-	stop()
-	require.NoError(t, wait())
+	_, err := f.DrainWorker(f.ctx, api.DrainWorkerRequest{Name: "first"})
+	require.NoError(t, err)
 	f.startWorker("second")
 	f.startJob("elsewhere", "true", setInputs("large"))
 	require.Contains(t, f.awaitRun("elsewhere").Message, "must share --output-dir")

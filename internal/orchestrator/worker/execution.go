@@ -132,6 +132,7 @@ func (e *execution) produceResult(ctx context.Context, files workspace, position
 		outcome = model.NewRunFailure(model.ReasonInputsDeleted, "%v", err)
 	case err != nil:
 		outcome = model.NewRunFailure(model.ReasonLaunchFailed, "%v", err)
+		outcome.AbsentInputs = files.listAbsentInputs()
 	case exit.LaunchError != "":
 		outcome = model.NewRunFailure(model.ReasonLaunchFailed, "%s", exit.LaunchError)
 	case exit.Killed && supervisor.Now() >= e.timeoutTime:

@@ -190,7 +190,8 @@ func (m *Machine) DeclareOrigin(origin string) {
 	m.declaredOrigins[origin] = true
 }
 
-func (m *Machine) isDeclared(origin string) bool {
+// IsDeclared reports whether DeclareOrigin was called for origin.
+func (m *Machine) IsDeclared(origin string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.declaredOrigins[origin]

@@ -61,7 +61,7 @@ func (v *View) PlanForkResolution(origin, archive string) (_ []byte, _ api.ForkR
 	if err := v.state.checkArchiveName(v.machine.realm, archive); err != nil {
 		return nil, api.ForkResolution{}, err
 	}
-	if v.machine.isDeclared(archive) {
+	if v.machine.IsDeclared(archive) {
 		return nil, api.ForkResolution{}, api.Errorf(api.CodeFailedPrecondition, "archive name %q is the name of a configured mirror", archive)
 	}
 	base, err := findForkBase(history, log)

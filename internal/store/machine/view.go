@@ -160,7 +160,7 @@ func (v *View) openSource(name string) (source, error) {
 	if index := v.state.findHistory(name); index >= 0 {
 		return v.openHistory(&v.state.histories[index])
 	}
-	if v.machine.isDeclared(name) {
+	if v.machine.IsDeclared(name) {
 		return source{name: name, realm: name}, nil
 	}
 	return source{}, newUnknownRealmError(name)

@@ -1,0 +1,69 @@
+package orchestrator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+)
+
+func TestRestoredRealmReadsNoInstanceWhoseTaintItHasImported(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		prefix := buildtest.NewStore(t, "hq", time.Now)
+		hq.applyJobs(newJob("source"), newSiteJob("report/{n}", "@hq/source"))
+		site.build("site/report/1")
+		prefix.Restore(t, hq.store.CreateBackup())
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/source"})
+		site.requireIdle()
+
+		fleet.isShipping.Store(false)
+		fleet.restoreRealm(site, site.store.CreateBackup())
+		site.store.UpdateMirror(t, prefix)
+		id := site.createWant("site/report/2")
+		advanceTime(time.Minute)
+		require.Equal(t, api.WantWaiting, site.getWant(id).State)
+		fleet.isShipping.Store(true)
+		site.awaitWant(id, api.WantSatisfied)
+		require.Equal(t, hq.getPartition("hq/source").RunID, site.getPartition("site/report/2").Inputs[0].RunID)
+	})
+}
+
+func TestRealmReadsAnOriginThatHasLostItsInvalidations(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		hq.applyJobs(newJob("source"), newSiteJob("report/{n}", "@hq/source"))
+		hq.build("hq/source")
+		backup := hq.store.CreateBackup()
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/source"})
+		site.requireIdle()
+		fleet.restoreRealm(hq, backup)
+		site.build("site/report/1")
+	})
+}
+
+func TestRestoredRealmWaitsForTheRealmsThatItMirrored(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq := startRealm(t, "hq")
+		site.applyJobs(newJob("forecast"))
+		hq.applyJobs(newJob("report", "@site*/forecast"))
+		site.mirrorRealm(hq, true, nil)
+		hq.store.AddMirror("site", true)
+		stopMirror := hq.mirrorWithContact(site, nil)
+		id := hq.createWant("hq/report")
+		advanceTime(time.Minute)
+
+		stopMirror()
+		hq.stopNode()
+		hq.store.RemoveMirrors(t)
+		hq.settings.DeclareOrigin = func(origin string) { hq.store.AddMirror(origin, true) }
+		hq.startNode()
+		advanceTime(time.Minute)
+		require.Equal(t, api.WantWaiting, hq.getWant(id).State)
+		hq.mirrorWithContact(site, nil)
+		hq.startWorker("w", 1)
+		site.startWorker("w", 1)
+		hq.awaitWant(id, api.WantSatisfied)
+	})
+}
