@@ -167,9 +167,10 @@ func (b *batch) registerLastEvent() {
 // with a conflict.
 func (b *batch) classifyOverlap(result *outcome) error {
 	results := make([]api.AppendResult, len(b.appends))
+	var originalEnd api.Position
 	for partIndex := range b.appends {
-		part, version := &b.appends[partIndex], b.streams[partIndex].Version
-		answer := api.AppendResult{Stream: part.Stream, FirstVersion: version, LastVersion: version, Duplicate: true}
+		part := &b.appends[partIndex]
+		answer := api.AppendResult{Stream: part.Stream, Duplicate: true}
 		for index := range part.Events {
 			stored, err := b.findEvent(part.Stream, part.Events[index].ID, &b.streams[partIndex].lookups[index])
 			if err != nil {
@@ -184,10 +185,32 @@ func (b *batch) classifyOverlap(result *outcome) error {
 			}
 			answer.LastVersion, answer.Position = stored.Version, stored.Position
 		}
-		results[partIndex] = answer
+		results[partIndex], originalEnd = answer, max(originalEnd, answer.Position)
+	}
+	for partIndex := range b.appends {
+		if condition := &results[partIndex]; len(b.appends[partIndex].Events) == 0 {
+			version, err := b.findVersionAt(condition.Stream, originalEnd)
+			if err != nil {
+				return err
+			}
+			condition.FirstVersion, condition.LastVersion = version, version
+		}
 	}
 	result.results = results
 	return nil
+}
+
+// findVersionAt returns the last version of stream as of position, which is above the floor.
+func (b *batch) findVersionAt(stream string, position api.Position) (api.Version, error) {
+	if lastIndex, isInBatch := b.lastIndexes[stream]; isInBatch && position > b.storedEnd {
+		for index := lastIndex; index >= 0; index-- {
+			if added := &b.events[index]; added.Position <= position && added.Stream == stream {
+				return added.Version, nil
+			}
+		}
+	}
+	head, err := b.own.FindRetainedHead(b.deleted, stream, min(position, b.storedEnd))
+	return head.Version, err
 }
 
 // describeDifference says why sent is not a retry of stored at expectedVersion, or returns "".

@@ -62,7 +62,17 @@ func (m *model) findDuplicate(appends []api.StreamAppend) (results []api.AppendR
 		results = append(results, result)
 	}
 	if !isRetry {
-		results = nil
+		return nil, hasOverlap
+	}
+	// A condition reports the version that its stream had when the events were stored.
+	originalEnd := slices.MaxFunc(results, func(a, b api.AppendResult) int { return int(a.Position) - int(b.Position) }).Position
+	for index, part := range appends {
+		for _, stored := range m.listStreamEvents(part.Stream) {
+			if len(part.Events) == 0 && stored.Position > originalEnd {
+				results[index].FirstVersion--
+				results[index].LastVersion--
+			}
+		}
 	}
 	return results, hasOverlap
 }
