@@ -117,6 +117,8 @@ const (
 	ReasonNoWants       = "no_wants"
 	ReasonRequested     = "requested"
 	ReasonStreamSealed  = "stream_sealed"
+	// ReasonStoreUnavailable cancels a run whose lease could not be renewed because the realm accepted no appends.
+	ReasonStoreUnavailable = "store_unavailable"
 )
 
 // CatalogPublished has the version of each published job's stream, by job name.

@@ -19,7 +19,7 @@ const ownProgram = "realmlog"
 // may be a secret, and what a job prints is stored in readable events.
 var systemVariables = []string{"PATH", "HOME", "USER", "LANG", "LC_ALL", "LC_CTYPE", "TZ"}
 
-func (e *execution) buildCommand(files workspace, httpEndpoint string) (command supervisor.Command, err error) {
+func (e *execution) buildCommand(files *workspace, httpEndpoint string) (command supervisor.Command, err error) {
 	command = supervisor.Command{Directory: files.directory, Arguments: e.scheduled.Job.Command}
 	variables := e.buildEnvironment(files)
 	variables["REALMLOG_HTTP_ENDPOINT"] = httpEndpoint
@@ -52,7 +52,7 @@ func findProgram(arguments []string, codeDirectory string) (string, error) {
 	return filepath.Abs(path)
 }
 
-func (e *execution) buildEnvironment(files workspace) map[string]string {
+func (e *execution) buildEnvironment(files *workspace) map[string]string {
 	variables := make(map[string]string)
 	for _, name := range slices.Concat(systemVariables, e.PassEnvironment) {
 		if value, isSet := os.LookupEnv(name); isSet {

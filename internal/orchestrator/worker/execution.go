@@ -2,8 +2,10 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -17,6 +19,8 @@ const (
 	// logDrainTimeout bounds the wait for a pipe that a process outside the job holds open.
 	logDrainTimeout = 5 * time.Second
 )
+
+var errPreparationTimeout = errors.New("the worker was still copying its inputs and code")
 
 // execution drives one run. Its context is canceled once the run has ended.
 type execution struct {
@@ -33,6 +37,10 @@ type execution struct {
 	job   *supervisor.Job
 	// timeoutTime is the reading of supervisor.Now at which the job's timeout ends.
 	timeoutTime time.Duration
+	// renewalPosition is that of the assignment or of the last renewal before hasLapsed was set.
+	renewalPosition api.Position
+	// hasLapsed is true once a renewal was acknowledged after the deadline of the job's lease.
+	hasLapsed bool
 }
 
 // executeRun handles the run that was assigned at position.
@@ -45,14 +53,15 @@ func (e *execution) executeRun(ctx context.Context, position api.Position) (err 
 		return err
 	}
 	e.lease, e.log = NewLease(e.runID, &e.scheduled, e.nonce), newLogBuffer()
+	e.renewalPosition = position
 	e.executions.Go(func() { e.renewLease(ctx) })
 
-	files, err := e.createWorkspace()
-	defer files.remove()
-	result := jobResult{RunOutcome: model.NewRunFailure(model.ReasonLaunchFailed, "%v", err)}
-	if err == nil {
-		result = e.produceResult(ctx, files, position)
+	files := &workspace{
+		outputDirectory: e.OutputDirectory, scheduled: &e.scheduled,
+		watchdog: newFileWatchdog(stallTimeoutLeases * time.Duration(e.scheduled.LeaseTimeout)),
 	}
+	defer func() { _ = files.watchdog.runStep(e.reporting, files.remove) }() // The deletion continues after an error.
+	result := e.produceResult(ctx, files, position)
 	err = e.awaitLease(ctx, e.lease.IsStarted)
 	if err == nil {
 		err = e.reportResult(ctx, result)
@@ -91,10 +100,15 @@ func (e *execution) renewLease(ctx context.Context) {
 		var appends []api.StreamAppend
 		e.withLock(func() { appends = e.lease.Send(supervisor.Now()) })
 		sendContext, cancel := context.WithTimeout(ctx, e.lease.SendTimeout())
-		_, err := e.sendAppends(sendContext, appends)
+		results, err := e.sendAppends(sendContext, appends)
 		cancel()
 		e.withLock(func() {
-			e.lease.Complete(supervisor.Now(), err)
+			now := supervisor.Now()
+			e.hasLapsed = e.hasLapsed || err == nil && e.job != nil && now >= e.lease.Deadline()
+			if err == nil && !e.hasLapsed {
+				e.renewalPosition = results[0].Position
+			}
+			e.lease.Complete(now, err)
 			if e.job != nil && err == nil {
 				e.job.SetDeadline(min(e.lease.Deadline(), e.timeoutTime))
 			}
@@ -110,24 +124,40 @@ func (e *execution) awaitLease(ctx context.Context, condition func() bool) error
 	})
 }
 
-func (e *execution) produceResult(ctx context.Context, files workspace, position api.Position) jobResult {
+// mergeCancellation returns a child of ctx that is also canceled once other is done.
+func mergeCancellation(ctx, other context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(other, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+func (e *execution) produceResult(runContext context.Context, files *workspace, position api.Position) jobResult {
+	ctx, cancel := mergeCancellation(runContext, e.stopping)
 	defer cancel()
-	defer context.AfterFunc(e.stopping, cancel)()
 	var exit supervisor.Exit
-	reader := e.newReader(ctx, position)
-	err := files.writeInputs(reader)
+	startTime := supervisor.Now()
+	command, err := e.prepareJob(ctx, files, position)
 	if err == nil {
-		err = files.writeCode(reader, &e.codeCache)
+		exit, err = e.runJob(ctx, command, supervisor.Now()-startTime)
 	}
-	if err == nil {
-		exit, err = e.runJob(ctx, files)
+	isPreparationTimeout := errors.Is(err, errPreparationTimeout)
+	isLeaseLapsed := exit.Killed && supervisor.Now() < e.timeoutTime
+	if isPreparationTimeout {
+		e.withLock(func() { isLeaseLapsed = supervisor.Now() >= e.lease.Deadline() })
 	}
+	isOutage := isLeaseLapsed && ctx.Err() == nil && e.wasStoreUnavailable(ctx)
 	var outcome model.RunOutcome
 	switch {
 	case (err != nil || exit.Killed || exit.Status.Signaled() || exit.LaunchError != "") && e.stopping.Err() != nil:
-		e.announceStop()
-		outcome = model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonWorkerStopped, Message: "worker " + e.scheduled.Worker + " was stopped"}
+		outcome = e.announceStoppedRun()
+	case isOutage:
+		outcome = model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonStoreUnavailable,
+			Message: model.FormatMessage("the realm accepted no heartbeat within the lease timeout of %s, so worker %s ended the job", e.scheduled.LeaseTimeout, e.scheduled.Worker)}
+	case isPreparationTimeout:
+		outcome = model.NewRunFailure(model.ReasonTimeout, "the job exceeded its timeout of %s: %v", e.scheduled.Job.Timeout, err)
 	case model.IsDeleted(err):
 		outcome = model.NewRunFailure(model.ReasonInputsDeleted, "%v", err)
 	case err != nil:
@@ -135,23 +165,58 @@ func (e *execution) produceResult(ctx context.Context, files workspace, position
 		outcome.AbsentInputs = files.listAbsentInputs()
 	case exit.LaunchError != "":
 		outcome = model.NewRunFailure(model.ReasonLaunchFailed, "%s", exit.LaunchError)
-	case exit.Killed && supervisor.Now() >= e.timeoutTime:
-		outcome = model.NewRunFailure(model.ReasonTimeout, "the job exceeded its timeout of %s", e.scheduled.Job.Timeout)
-	case exit.Killed:
+	case isLeaseLapsed:
 		outcome = model.NewRunFailure(model.ReasonLeaseExpired, "worker %s could not renew the lease within %s, and killed the job", e.scheduled.Worker, e.scheduled.LeaseTimeout)
+	case exit.Killed:
+		outcome = model.NewRunFailure(model.ReasonTimeout, "the job exceeded its timeout of %s", e.scheduled.Job.Timeout)
 	default:
-		return files.readResult(exit.Status)
+		return e.collectResult(runContext, files, exit.Status)
 	}
 	return jobResult{RunOutcome: outcome}
 }
 
-// runJob returns once no process of the job is left. The job is killed when ctx is done.
-func (e *execution) runJob(ctx context.Context, files workspace) (exit supervisor.Exit, err error) {
-	command, err := e.buildCommand(files, e.findHTTPEndpoint(ctx))
-	if err == nil {
-		err = e.slots.Acquire(ctx, 1)
+// prepareJob creates the run's files, within the job's timeout.
+func (e *execution) prepareJob(ctx context.Context, files *workspace, position api.Position) (supervisor.Command, error) {
+	// The step's reads end only after runStep has returned, so that their error does not replace the timeout's.
+	readContext, cancelReads := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelReads()
+	if timeout := time.Duration(e.scheduled.Job.Timeout); timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, errPreparationTimeout)
+		defer cancel()
 	}
-	if err != nil {
+	var command supervisor.Command
+	var stepErr error
+	reader := files.watchdog.wrapReader(e.newReader(readContext, position))
+	if err := files.watchdog.runStep(ctx, func() {
+		if stepErr = files.create(e.scratch, reader, &e.codeCache); stepErr == nil {
+			command, stepErr = e.buildCommand(files, e.findHTTPEndpoint(readContext))
+		}
+	}); err != nil {
+		return supervisor.Command{}, err
+	}
+	return command, stepErr
+}
+
+// collectResult reads the files of a job that exited by itself. The job's timeout no longer applies.
+func (e *execution) collectResult(ctx context.Context, files *workspace, status syscall.WaitStatus) jobResult {
+	ctx, cancel := mergeCancellation(ctx, e.storingResults)
+	defer cancel()
+	var result jobResult
+	switch err := files.watchdog.runStep(ctx, func() { result = files.readResult(status) }); {
+	case err == nil:
+		return result
+	case e.stopping.Err() != nil:
+		return jobResult{RunOutcome: e.announceStoppedRun()}
+	default:
+		return jobResult{RunOutcome: model.NewRunFailure(model.ReasonInvalidResult, "read the job's result: %v", err)}
+	}
+}
+
+// runJob returns once no process of the job is left. The job is killed when ctx
+// is done, or when it has used the part of its timeout that preparationTime has left.
+func (e *execution) runJob(ctx context.Context, command supervisor.Command, preparationTime time.Duration) (exit supervisor.Exit, err error) {
+	if err := e.slots.Acquire(ctx, 1); err != nil {
 		return exit, err
 	}
 	defer e.slots.Release(1)
@@ -160,9 +225,9 @@ func (e *execution) runJob(ctx context.Context, files workspace) (exit superviso
 		return exit, err
 	}
 	e.withLock(func() {
-		now := supervisor.Now()
-		e.timeoutTime = now + time.Duration(e.scheduled.Job.Timeout)
-		if e.timeoutTime <= now {
+		startTime := supervisor.Now() - preparationTime
+		e.timeoutTime = startTime + time.Duration(e.scheduled.Job.Timeout)
+		if e.timeoutTime <= startTime {
 			e.timeoutTime = math.MaxInt64
 		}
 		e.job, err = e.supervisor.Launch(command, min(e.lease.Deadline(), e.timeoutTime))

@@ -39,12 +39,30 @@ func (e *execution) appendLog(data []byte) {
 	}
 }
 
-// reportResult ends the run. The last chunks of the output and of the log share its append.
-func (e *execution) reportResult(ctx context.Context, result jobResult) error {
+// storeLeadingChunks leaves at most one chunk in result.outputData.
+func (e *execution) storeLeadingChunks(ctx context.Context, result *jobResult) error {
+	ctx, cancel := mergeCancellation(ctx, e.storingResults)
+	defer cancel()
 	for ; len(result.outputData) > outputChunkBytes; result.outputData = result.outputData[outputChunkBytes:] {
 		if err := e.appendChunk(ctx, model.KindOutput, model.TypeOutputChunk, result.outputData[:outputChunkBytes]); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// announceStoppedRun returns the outcome that gives the run back to the scheduler.
+func (e *execution) announceStoppedRun() model.RunOutcome {
+	e.announceStop()
+	return model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonWorkerStopped, Message: "worker " + e.scheduled.Worker + " was stopped"}
+}
+
+// reportResult ends the run. The last chunks of the output and of the log share its append.
+func (e *execution) reportResult(ctx context.Context, result jobResult) error {
+	if err := e.storeLeadingChunks(ctx, &result); err != nil && e.storingResults.Err() != nil {
+		result = jobResult{RunOutcome: e.announceStoppedRun()}
+	} else if err != nil {
+		return err
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()

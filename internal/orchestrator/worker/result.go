@@ -30,7 +30,7 @@ type resultFile struct {
 }
 
 // readResult interprets the files of a job that exited by itself.
-func (w workspace) readResult(status syscall.WaitStatus) (result jobResult) {
+func (w *workspace) readResult(status syscall.WaitStatus) (result jobResult) {
 	var declared resultFile
 	err := readOptionalFile(w.resolvePath(resultFileName), declared.decode)
 	if err == nil {
@@ -51,11 +51,15 @@ func (w workspace) readResult(status syscall.WaitStatus) (result jobResult) {
 		if err := w.readOutput(&result); err != nil {
 			return jobResult{RunOutcome: model.NewRunFailure(model.ReasonInvalidResult, "REALMLOG_OUTPUT: %v", err)}
 		}
+		// The check comes last, so that an absent file is known to be one that the job has not written.
+		if err := w.checkDirectory(); err != nil {
+			return jobResult{RunOutcome: model.NewRunFailure(model.ReasonInvalidResult, "%v", err)}
+		}
 	}
 	return result
 }
 
-func (w workspace) readOutput(result *jobResult) error {
+func (w *workspace) readOutput(result *jobResult) error {
 	return readOptionalFile(w.resolvePath(outputFileName), func(file io.Reader, sizeBytes int64) (err error) {
 		switch {
 		case result.Output != nil:
@@ -77,6 +81,9 @@ func readOptionalFile(path string, read func(file io.Reader, sizeBytes int64) er
 	// Without O_NONBLOCK, opening a FIFO would wait for a writer.
 	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if errors.Is(err, fs.ErrNotExist) {
+		if target, err := os.Readlink(path); err == nil {
+			return fmt.Errorf("it is a symbolic link to %s, which does not exist", target)
+		}
 		return nil
 	} else if err != nil {
 		return err

@@ -98,7 +98,7 @@ func TestJobIsKilledWhenItsLeaseCannotBeRenewedAndAFinishedResultIsKept(t *testi
 	t.Parallel()
 	f := newFixture(t, shortLeaseTimeout)
 	f.startWorker("w")
-	f.startJob("endless", endlessTreeScript)
+	f.startJob("endless", `[ ! -e "$TEST_DIRECTORY/release" ] || exit 0; `+endlessTreeScript)
 	f.startJob("finishing", buildtest.ProcessTreeScript+buildtest.AwaitReleaseScript+`echo kept > "$REALMLOG_OUTPUT"`)
 	endless, finishing := buildtest.AwaitProcessTree(t, f.directory, "endless"), buildtest.AwaitProcessTree(t, f.directory, "finishing")
 	f.store.Intercept(buildtest.RefuseAppends)
@@ -109,7 +109,8 @@ func TestJobIsKilledWhenItsLeaseCannotBeRenewedAndAFinishedResultIsKept(t *testi
 
 	f.store.Intercept(nil)
 	require.Equal(t, "kept\n", string(f.awaitOutput("finishing").Data))
-	require.Equal(t, model.ReasonLeaseExpired, f.awaitRun("endless").Reason)
+	f.awaitRun("endless")
+	require.Equal(t, []string{model.ReasonStoreUnavailable, "succeeded"}, f.readRuns().ForPartition("site/endless").ListOutcomes(), "the outage used the only attempt")
 }
 
 func TestJobIsNotLaunchedIfItsStartIsAcknowledgedAfterTheExpiry(t *testing.T) {

@@ -27,7 +27,9 @@ import (
 const (
 	// shutdownTimeout bounds how long a stopping worker tries to report its runs.
 	shutdownTimeout = 3 * time.Second
-	storeRetryDelay = 100 * time.Millisecond
+	// shutdownResultTimeout is the part of it in which the results of finished jobs are still read and stored.
+	shutdownResultTimeout = time.Second
+	storeRetryDelay       = 100 * time.Millisecond
 )
 
 // Config configures a worker.
@@ -63,25 +65,25 @@ type worker struct {
 	Config
 	realm, nonce string
 	// currentName starts as Name, and changes only if hasDerivedName is true.
-	currentName      atomic.Pointer[string]
-	hasDerivedName   bool
-	scratchDirectory string
-	supervisor       *supervisor.Supervisor
-	codeCache        jobcode.Cache
-	httpEndpoint     atomic.Pointer[httpEndpoint]
+	currentName    atomic.Pointer[string]
+	hasDerivedName bool
+	scratch        supervisor.Scratch
+	supervisor     *supervisor.Supervisor
+	codeCache      jobcode.Cache
+	httpEndpoint   atomic.Pointer[httpEndpoint]
 	// slots keeps a new job from overlapping a canceled one that is still being killed.
 	slots *semaphore.Weighted
-	// stopping is done once jobs are to be killed, and reporting shutdownTimeout later.
-	stopping, reporting context.Context
-	stop                context.CancelCauseFunc
-	stopAnnouncement    sync.Once
+	// stopping is done once jobs are to be killed, storingResults shutdownResultTimeout later, and reporting shutdownTimeout later.
+	stopping, storingResults, reporting context.Context
+	stop                                context.CancelCauseFunc
+	stopAnnouncement                    sync.Once
 	// isLost is true from a WorkerLost event of this process until it has registered again.
 	isLost bool
 
 	// history is the api.HistoryID in which the worker has registered.
 	history atomic.Uint64
 
-	executions sync.WaitGroup
+	executions, renewals sync.WaitGroup
 	// revokers has a context.CancelFunc for each run ID.
 	revokers sync.Map
 }
@@ -95,48 +97,55 @@ func Run(ctx context.Context, config Config) error {
 	if err := w.validate(); err != nil {
 		return err
 	}
-	if err := w.startSupervisor(); err != nil {
+	scratchLock, err := w.startSupervisor()
+	if err != nil {
 		return err
 	}
+	defer scratchLock.Close()
 	defer w.supervisor.Close()
-	w.codeCache.Directory = filepath.Join(cmp.Or(w.StateDirectory, w.scratchDirectory), "realmlog-code-cache")
+	w.codeCache.Directory = filepath.Join(cmp.Or(w.StateDirectory, w.scratch.Path), "realmlog-code-cache")
 	stopping, stop := context.WithCancelCause(ctx)
 	reporting, stopReporting := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopReporting()
-	w.stopping, w.reporting, w.stop = stopping, reporting, stop
+	storingResults, stopStoringResults := context.WithCancel(reporting)
+	defer stopStoringResults()
+	w.stopping, w.storingResults, w.reporting, w.stop = stopping, storingResults, reporting, stop
 	go func() {
 		<-w.supervisor.Done()
 		stop(supervisor.ErrExited)
 	}()
 
 	stop(w.serveAssignments(stopping))
+	defer time.AfterFunc(shutdownResultTimeout, stopStoringResults).Stop()
 	defer time.AfterFunc(shutdownTimeout, stopReporting).Stop()
 	if w.realm != "" {
 		w.announceStop()
 	}
 	w.executions.Wait()
+	w.renewals.Wait()
 	if ctx.Err() != nil {
 		return nil
 	}
 	return context.Cause(stopping)
 }
 
-func (w *worker) startSupervisor() error {
+func (w *worker) startSupervisor() (scratchLock *os.File, err error) {
 	parent, err := filepath.Abs(cmp.Or(w.WorkDirectory, os.TempDir()))
 	if err == nil {
-		err = os.MkdirAll(parent, 0o700)
-	}
-	if err == nil {
-		w.scratchDirectory, err = os.MkdirTemp(parent, "realmlog-runs-")
+		w.scratch = supervisor.NewScratch(parent)
+		scratchLock, err = w.scratch.Lock()
 	}
 	if err != nil {
-		return fmt.Errorf("create the work directory: %w", err)
+		return nil, fmt.Errorf("create the work directory: %w", err)
 	}
-	w.supervisor, err = supervisor.Start(w.scratchDirectory)
+	w.supervisor, err = supervisor.Start(w.scratch)
 	if err != nil {
-		return errors.Join(err, os.Remove(w.scratchDirectory))
+		return nil, errors.Join(err, os.RemoveAll(w.scratch.Path), scratchLock.Close())
 	}
-	return nil
+	// Nothing waits for these, because a stalled mount or a process that is blocked on it would keep the worker from serving.
+	go supervisor.RemoveAbandoned(parent)
+	go removePartialOutputs(w.OutputDirectory)
+	return scratchLock, nil
 }
 
 func (w *worker) serveAssignments(ctx context.Context) error {
@@ -147,10 +156,13 @@ func (w *worker) serveAssignments(ctx context.Context) error {
 	w.realm = status.Realm
 	w.setHTTPEndpoint(status)
 	if w.Builds != nil {
-		w.executions.Go(func() { w.renewRegistration(ctx) })
+		w.renewals.Go(func() { w.renewRegistration(ctx) })
 	}
 	for {
 		err := w.serveCurrentName(ctx)
+		if errors.Is(err, errReplaced) && !w.hasDerivedName {
+			w.finishRuns(ctx, err)
+		}
 		if !isNameConflict(err) || !w.hasDerivedName {
 			return err
 		}
@@ -158,6 +170,18 @@ func (w *worker) serveAssignments(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// finishRuns waits for the runs of a replaced process. If it killed them, two machines with one name
+// that are restarted after each exit would replace each other without ever completing a job.
+func (w *worker) finishRuns(ctx context.Context, cause error) {
+	slog.Warn("the worker takes no further runs, and exits once its runs have ended", "cause", cause)
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		w.executions.Wait()
+		cancel()
+	}()
+	<-ctx.Done()
 }
 
 // serveCurrentName registers the process and follows its streams. The runs that it has started outlive the call.

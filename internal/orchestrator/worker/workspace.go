@@ -9,6 +9,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
+	"syscall"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
@@ -28,36 +30,65 @@ const (
 	resultFileName         = "realmlog-result.json"
 	// retainedFilePrefix and the hash name a file in Config.OutputDirectory.
 	retainedFilePrefix = "realmlog-sha256-"
+	// partialFilePrefix starts the name of such a file while its writer holds a lock on it.
+	partialFilePrefix = "realmlog-partial-"
+	// syncIntervalBytes keeps each fsync of a retained output far below the stall timeout.
+	syncIntervalBytes = 64 << 20
+	// nestedInputFileName is the file of an input whose path is also a directory of other inputs. No partition has this segment.
+	nestedInputFileName = "@output"
 )
 
 // workspace is the directory of one run, and the working directory of its job unless that has code.
 type workspace struct {
 	directory, outputDirectory string
 	scheduled                  *model.RunScheduled
+	watchdog                   *fileWatchdog
+	// directoryFile keeps the inode number of directory from being reused.
+	directoryFile, scratchLock *os.File
 }
 
-func (e *execution) createWorkspace() (workspace, error) {
-	// A cleaner of temporary files may have deleted the parent while the worker was idle.
-	if err := os.MkdirAll(e.scratchDirectory, 0o700); err != nil {
-		return workspace{}, err
+func (w *workspace) create(scratch supervisor.Scratch, reader model.Reader, cache *jobcode.Cache) (err error) {
+	// A cleaner of temporary files may have deleted scratch and its lock while the worker was idle.
+	if w.scratchLock, err = scratch.Lock(); err != nil {
+		return err
 	}
-	directory, err := os.MkdirTemp(e.scratchDirectory, "")
-	if err == nil {
-		err = os.Mkdir(filepath.Join(directory, temporaryDirectoryName), 0o700)
+	if w.directory, err = os.MkdirTemp(scratch.Path, ""); err != nil {
+		return err
 	}
-	return workspace{directory, e.OutputDirectory, &e.scheduled}, err
+	if w.directoryFile, err = os.Open(w.directory); err != nil {
+		return err
+	}
+	if err := os.Mkdir(w.resolvePath(temporaryDirectoryName), 0o700); err != nil {
+		return err
+	}
+	if err := w.writeInputs(reader); err != nil {
+		return err
+	}
+	return w.writeCode(reader, cache)
 }
 
-func (w workspace) resolvePath(name string) string { return filepath.Join(w.directory, name) }
+// checkDirectory returns an error unless the run's directory is still the one that create made.
+func (w *workspace) checkDirectory() error {
+	created, createdErr := w.directoryFile.Stat()
+	current, currentErr := os.Stat(w.directory)
+	if err := errors.Join(createdErr, currentErr); err != nil || !os.SameFile(created, current) {
+		return errors.Join(fmt.Errorf("the run's directory %s was deleted or replaced during the run, so the job's inputs or result may be lost", w.directory), err)
+	}
+	return nil
+}
 
-func (w workspace) remove() {
+func (w *workspace) resolvePath(name string) string { return filepath.Join(w.directory, name) }
+
+func (w *workspace) remove() {
 	if err := supervisor.RemoveTree(w.directory); err != nil {
 		slog.Warn("could not delete a run's directory", "error", err)
 	}
+	// The files are nil if create has failed.
+	_, _ = w.directoryFile.Close(), w.scratchLock.Close()
 }
 
 // writeCode gives the run its own copy of the job's directory, so that it cannot change the code of another.
-func (w workspace) writeCode(reader model.Reader, cache *jobcode.Cache) error {
+func (w *workspace) writeCode(reader model.Reader, cache *jobcode.Cache) error {
 	job := &w.scheduled.Job
 	if job.CodeHash == "" {
 		return nil
@@ -68,12 +99,14 @@ func (w workspace) writeCode(reader model.Reader, cache *jobcode.Cache) error {
 	return nil
 }
 
-func (w workspace) writeInputs(reader model.Reader) error {
+func (w *workspace) writeInputs(reader model.Reader) error {
 	if err := os.Mkdir(w.resolvePath(inputDirectoryName), 0o700); err != nil || !w.hasManifest() {
 		return err
 	}
+	directories := listInputDirectories(w.scheduled.Inputs)
 	for _, input := range w.scheduled.Inputs {
-		if err := w.writeInput(reader, input); err != nil {
+		w.watchdog.recordProgress()
+		if err := w.writeInput(reader, input, directories[input.Partition]); err != nil {
 			return fmt.Errorf("input %s: %w", input.Partition, err)
 		}
 	}
@@ -85,7 +118,7 @@ func (w workspace) writeInputs(reader model.Reader) error {
 	return writeJSONList(w.resolvePath(manifestFileName), w.scheduled.Inputs)
 }
 
-func (w workspace) hasManifest() bool {
+func (w *workspace) hasManifest() bool {
 	return len(w.scheduled.Inputs)+len(w.scheduled.Job.OptionalInputs) > 0
 }
 
@@ -94,17 +127,34 @@ func writeJSONList[T any](path string, items []T) error {
 	return os.WriteFile(path, model.Encode(append([]T{}, items...)), 0o600)
 }
 
-// writeInput creates an empty file for an input without an output, and no file
-// for one that its job stored elsewhere: the manifest has its URI.
-func (w workspace) writeInput(reader model.Reader, input model.Input) (err error) {
-	isRetained := isRetainedOutput(input.Output)
-	if input.Output != nil && input.Output.URI != "" && !isRetained {
+// hasInputFile is false for an input that its job stored elsewhere: the manifest has its URI.
+func hasInputFile(input model.Input) bool {
+	return input.Output == nil || input.Output.URI == "" || isRetainedOutput(input.Output)
+}
+
+// listInputDirectories returns the set of the directories above the files of inputs.
+func listInputDirectories(inputs []model.Input) map[string]bool {
+	directories := make(map[string]bool)
+	for _, input := range inputs {
+		for directory := path.Dir(input.Partition); hasInputFile(input) && !directories[directory]; directory = path.Dir(directory) {
+			directories[directory] = true
+		}
+	}
+	return directories
+}
+
+// writeInput creates an empty file for an input without an output.
+func (w *workspace) writeInput(reader model.Reader, input model.Input, isDirectory bool) (err error) {
+	if !hasInputFile(input) {
 		return nil
 	}
 	if err := partition.Validate(input.Partition); err != nil {
 		return err
 	}
 	destination := filepath.Join(w.resolvePath(inputDirectoryName), input.Partition)
+	if isDirectory {
+		destination = filepath.Join(destination, nestedInputFileName)
+	}
 	if err := os.MkdirAll(filepath.Dir(destination), 0o700); err != nil {
 		return err
 	}
@@ -112,7 +162,7 @@ func (w workspace) writeInput(reader model.Reader, input model.Input) (err error
 	if err != nil {
 		return err
 	}
-	if isRetained {
+	if isRetainedOutput(input.Output) {
 		err = w.copyRetainedOutput(file, input)
 	} else if input.Output != nil {
 		err = reader.CopyOutput(file, input.Instance, *input.Output)
@@ -124,21 +174,21 @@ func isRetainedOutput(output *api.Output) bool {
 	return output != nil && path.Base(output.URI) == retainedFilePrefix+output.SHA256
 }
 
-func (w workspace) copyRetainedOutput(destination io.Writer, input model.Input) error {
+func (w *workspace) copyRetainedOutput(destination io.Writer, input model.Input) error {
 	source, err := os.Open(filepath.Join(w.outputDirectory, path.Base(input.Output.URI)))
 	if err != nil {
 		return fmt.Errorf("its output is %s; workers that exchange outputs above %d bytes must share --output-dir: %w", input.Output.URI, api.MaxOutputBytes, err)
 	}
 	defer source.Close()
 	digest := model.NewOutputDigest()
-	if _, err := io.Copy(io.MultiWriter(destination, digest), source); err != nil {
+	if _, err := io.Copy(io.MultiWriter(destination, digest, w.watchdog), source); err != nil {
 		return err
 	}
 	return digest.Verify(input.Instance, *input.Output)
 }
 
 // retainOutput durably copies an output that is too large for events into the output directory.
-func (w workspace) retainOutput(source io.Reader) (*api.Output, error) {
+func (w *workspace) retainOutput(source io.Reader) (*api.Output, error) {
 	if w.outputDirectory == "" {
 		return nil, fmt.Errorf("it exceeds %d bytes, and the worker has no --output-dir", api.MaxOutputBytes)
 	}
@@ -149,20 +199,39 @@ func (w workspace) retainOutput(source io.Reader) (*api.Output, error) {
 		return nil, err
 	}
 	// Workers that share the directory may have different user IDs, so the group can read.
-	temporary, err := os.OpenFile(filepath.Join(directory, "partial-"+model.GenerateNonce()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
+	temporary, err := supervisor.OpenLocked(filepath.Join(directory, partialFilePrefix+model.GenerateNonce()), os.O_CREATE|os.O_EXCL, 0o640, syscall.LOCK_EX)
 	if err != nil {
 		return nil, err
 	}
+	defer temporary.Close()
 	defer os.Remove(temporary.Name())
 	digest := model.NewOutputDigest()
-	_, err = io.Copy(io.MultiWriter(temporary, digest), source)
-	err = errors.Join(err, temporary.Sync(), temporary.Close())
-	if err != nil {
-		return nil, err
+	for copiedBytes := int64(syncIntervalBytes); copiedBytes == syncIntervalBytes; {
+		copiedBytes, err = io.Copy(io.MultiWriter(temporary, digest, w.watchdog), io.LimitReader(source, syncIntervalBytes))
+		if err = errors.Join(err, temporary.Sync()); err != nil {
+			return nil, err
+		}
 	}
 	output := digest.Describe()
 	location := url.URL{Scheme: "file", Path: filepath.Join(directory, retainedFilePrefix+output.SHA256)}
 	location.Host, _ = os.Hostname()
 	output.URI = location.String()
 	return output, errors.Join(disk.Rename(temporary.Name(), location.Path), disk.SyncDir(directory))
+}
+
+// removePartialOutputs deletes the files that retainOutput was writing when its process died.
+func removePartialOutputs(outputDirectory string) {
+	entries, _ := os.ReadDir(outputDirectory) // retainOutput reports an unusable directory.
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), partialFilePrefix) {
+			continue
+		}
+		// The writer of an empty file may not have locked it yet.
+		if info, err := entry.Info(); err != nil || info.Size() == 0 {
+			continue
+		}
+		if file, err := supervisor.OpenLocked(filepath.Join(outputDirectory, entry.Name()), 0, 0, syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+			_, _ = os.Remove(file.Name()), file.Close()
+		}
+	}
 }

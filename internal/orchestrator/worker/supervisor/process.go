@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -15,6 +16,7 @@ import (
 const (
 	processName      = "realmlog-job-supervisor"
 	socketDescriptor = 3
+	ownExecutable    = "/proc/self/exe"
 )
 
 // init turns any executable that imports this package into the supervisor
@@ -40,8 +42,9 @@ type jobTable struct {
 
 type supervisedJob struct {
 	response
-	deadline time.Duration
-	guard    *groupGuard
+	deadline        time.Duration
+	guard           *groupGuard
+	launchErrorFile *os.File
 	// isEnding is true once the job's remaining processes are to be killed.
 	isEnding bool
 }
@@ -127,28 +130,14 @@ func (t *jobTable) handleRequest(received request) {
 	if Now() >= job.deadline {
 		return
 	}
-	pid, err := startProcess(received)
+	pid, errorFile, err := startLauncher(received)
 	if err == nil {
-		t.byFirstPID[pid] = job
+		t.byFirstPID[pid], job.launchErrorFile = job, errorFile
 		job.guard, err = openGroupGuard(pid)
 	}
 	if err != nil {
-		job.isEnding, job.LaunchError = true, fmt.Sprintf("start %s: %v", received.Command.Path, err)
+		job.isEnding, job.LaunchError = true, formatLaunchError(received.Command.Path, err)
 	}
-}
-
-func startProcess(received request) (pid int, err error) {
-	if len(received.descriptors) != 1 {
-		return 0, errors.New("the output pipe was not received")
-	}
-	if err := setOwnTag(received.Tag); err != nil {
-		return 0, err
-	}
-	output := uintptr(received.descriptors[0])
-	return syscall.ForkExec(received.Command.Path, received.Command.Arguments, &syscall.ProcAttr{
-		Dir: received.Command.Directory, Env: received.Command.Environment, Files: []uintptr{uintptr(unix.Stdin), output, output},
-		Sys: &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL},
-	})
 }
 
 func (t *jobTable) reapChildren() {
@@ -160,6 +149,7 @@ func (t *jobTable) reapChildren() {
 		}
 		if job := t.byFirstPID[pid]; job != nil {
 			job.isEnding, job.Status = true, status
+			job.LaunchError = cmp.Or(job.LaunchError, readLaunchError(job.launchErrorFile))
 			job.guard.close()
 			delete(t.byFirstPID, pid)
 		}

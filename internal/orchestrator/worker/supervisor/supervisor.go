@@ -16,7 +16,6 @@ package supervisor
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"sync"
@@ -53,8 +52,8 @@ type Job struct {
 	connection *connection
 }
 
-// Start starts a supervisor process, which deletes scratchDirectory when it ends.
-func Start(scratchDirectory string) (*Supervisor, error) {
+// Start starts a supervisor process, which deletes scratch when it ends.
+func Start(scratch Scratch) (*Supervisor, error) {
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
@@ -66,7 +65,7 @@ func Start(scratchDirectory string) (*Supervisor, error) {
 		return nil, err
 	}
 	process := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{processName, scratchDirectory}, Env: []string{"GOMAXPROCS=1"},
+		Path: ownExecutable, Args: []string{processName, scratch.Path}, Env: []string{"GOMAXPROCS=1"},
 		ExtraFiles: []*os.File{remoteEnd}, Stderr: os.Stderr,
 		// Its own session keeps a signal for the caller's process group from reaching it.
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
@@ -74,9 +73,8 @@ func Start(scratchDirectory string) (*Supervisor, error) {
 	if err := process.Start(); err != nil {
 		return nil, errors.Join(fmt.Errorf("start the job supervisor: %w", err), localEnd.Close())
 	}
-	tagPrefix := uint64(rand.Int32()) + 1
-	s := &Supervisor{connection: localEnd, done: make(chan struct{}), lastTag: tagPrefix << tagSequenceBits, exits: make(map[uint64]chan Exit)}
-	go s.deliverExits(process, tagPrefix)
+	s := &Supervisor{connection: localEnd, done: make(chan struct{}), lastTag: scratch.tagPrefix << tagSequenceBits, exits: make(map[uint64]chan Exit)}
+	go s.deliverExits(process, scratch.tagPrefix)
 	return s, nil
 }
 

@@ -1,0 +1,203 @@
+package worker_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/worker"
+)
+
+func TestRunWhoseFilesAreLostDoesNotSucceed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	f.startWorker("w")
+	for name, test := range map[string]struct{ script, message string }{
+		"deleted":   {`exec > "$REALMLOG_OUTPUT"; rm -r "${PWD%/*}"; echo lost`, "was deleted or replaced"},
+		"recreated": {`exec > "$REALMLOG_OUTPUT"; rm -r "$PWD"; mkdir "$PWD"; echo lost`, "was deleted or replaced"},
+		"dangling":  {`ln -s absent "$REALMLOG_OUTPUT"`, "symbolic link to absent"},
+	} {
+		f.startJob(name, test.script)
+		run := f.awaitRun(name)
+		require.Equal(t, model.ReasonInvalidResult, run.Reason, name)
+		require.Contains(t, run.Message, test.message)
+	}
+}
+
+// holdWriteLease makes every other open of path, also that of execve, block until release or the kernel's lease-break-time.
+// isBlocking reports whether one is waiting.
+func holdWriteLease(t *testing.T, path string) (isBlocking func() bool, release func()) {
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	// A child that another test has forked holds the descriptor of the file's writer until its execve.
+	require.True(t, buildtest.PollUntil(func() bool {
+		_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+		return err == nil
+	}))
+	release = func() { _ = file.Close() }
+	t.Cleanup(release)
+	return func() bool {
+		state, _ := unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)
+		return state != unix.F_WRLCK
+	}, release
+}
+
+func TestBlockedExecveDelaysNoOtherJob(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	f.startWorker("w")
+	program := filepath.Join(f.directory, "program")
+	require.NoError(t, os.WriteFile(program, []byte("#!/bin/sh\ntouch \"$TEST_DIRECTORY/launched\"\n"), 0o700))
+	f.startJob("canceled", endlessTreeScript)
+	tree := buildtest.AwaitProcessTree(t, f.directory, "canceled")
+	isBlocking, release := holdWriteLease(t, program)
+	f.startJob("blocked", "", func(job *api.Job) { job.Command = []string{program} })
+	require.True(t, buildtest.PollUntil(isBlocking))
+
+	_, err := f.CancelWant(f.ctx, api.CancelRequest{ID: "canceled"})
+	require.NoError(t, err)
+	tree.AwaitExit(t)
+	require.Equal(t, []string{"live"}, f.readRuns().ForPartition("site/blocked").ListOutcomes())
+	require.NoFileExists(t, filepath.Join(f.directory, "launched"))
+	release()
+	require.Equal(t, api.RunSucceeded, f.awaitRun("blocked").State)
+}
+
+func TestFailedExecveIsALaunchFailure(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	f.startWorker("w")
+	program := filepath.Join(f.directory, "program")
+	require.NoError(t, os.WriteFile(program, []byte("#!/no/such/interpreter\n"), 0o700))
+	f.startJob("a", "", func(job *api.Job) { job.Command = []string{program} })
+	run := f.awaitRun("a")
+	require.Equal(t, model.ReasonLaunchFailed, run.Reason)
+	require.Contains(t, run.Message, "start "+program+": ")
+}
+
+func TestWorkerRemovesWhatADeadPredecessorLeft(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	f.startWorker("live")
+	f.startJob("a", buildtest.ProcessTreeScript+buildtest.AwaitReleaseScript)
+	liveTree := buildtest.AwaitProcessTree(t, f.directory, "a")
+
+	// The process ID is a tag prefix that no concurrent test uses.
+	tagPrefix := os.Getpid()
+	abandoned := filepath.Join(f.directory, "work", fmt.Sprintf("realmlog-runs-%d-1f", tagPrefix))
+	partial := filepath.Join(f.directory, "outputs-w", "realmlog-partial-1")
+	for _, path := range []string{filepath.Join(abandoned, "lock"), partial} {
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte("x"), 0o600))
+	}
+	survivor := exec.CommandContext(f.ctx, "sleep", "600")
+	require.NoError(t, survivor.Start())
+	require.NoError(t, unix.Prlimit(survivor.Process.Pid, unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: uint64(tagPrefix)<<32 + 1, Max: unix.RLIM_INFINITY}, nil))
+
+	f.startWorker("w")
+	require.ErrorContains(t, survivor.Wait(), "killed")
+	require.NoError(t, f.ctx.Err())
+	for _, path := range []string{abandoned, partial} {
+		require.True(t, buildtest.PollUntil(func() bool {
+			_, err := os.Stat(path)
+			return os.IsNotExist(err)
+		}), path)
+	}
+	require.Equal(t, len(liveTree), liveTree.CountAlive())
+	buildtest.ReleaseJobs(t, f.directory)
+	require.Equal(t, api.RunSucceeded, f.awaitRun("a").State)
+}
+
+func TestTimeoutEndsARunWhoseInputCopyIsBlocked(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	f.startWorker("w")
+	f.startJob("large", `head -c 16777217 /dev/zero > "$REALMLOG_OUTPUT"`)
+	holdWriteLease(t, filepath.Join(f.directory, "outputs-w", filepath.Base(f.awaitOutput("large").URI)))
+	f.startJob("a", "true", setInputs("large"), func(job *api.Job) { job.Timeout = api.Duration(time.Second) })
+	run := f.awaitRun("a")
+	require.Equal(t, model.ReasonTimeout, run.Reason)
+	require.Contains(t, run.Message, "still copying")
+}
+
+func TestInputWhosePathIsADirectoryOfOthersHasAFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	f.startWorker("w")
+	hourly := buildtest.NewShellJob("day/{hour}", `echo hour > "$REALMLOG_OUTPUT"`, f.directory)
+	hourly.Name = "hourly"
+	_, err := f.ApplyJobs(f.ctx, api.ApplyJobsRequest{Jobs: []api.Job{hourly}})
+	require.NoError(t, err)
+	f.startJob("day", `echo day > "$REALMLOG_OUTPUT"`)
+	f.startJob("report", `cd "$REALMLOG_INPUT_DIR/site"; cat day/@output day/01 > "$REALMLOG_OUTPUT"`, setInputs("day", "day/01"))
+	require.Equal(t, "day\nhour\n", string(f.awaitOutput("report").Data))
+}
+
+// stallingStore answers no append that has an event of stalledType, and calls onStall.
+type stallingStore struct {
+	api.Store
+	stalledType string
+	onStall     func()
+}
+
+func (s stallingStore) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
+	if !buildtest.HasEventType(appends, s.stalledType) {
+		return s.Store.Append(ctx, appends...)
+	}
+	s.onStall()
+	<-ctx.Done()
+	return nil, api.AsError(ctx.Err(), api.CodeOutcomeUnknown)
+}
+
+func (f *fixture) startStallingWorker(stalledType string, onStall func()) (cancel func(), wait func() error) {
+	config := worker.Config{Store: stallingStore{f.store, stalledType, onStall}, Name: "stalling", Slots: 1, WorkDirectory: f.t.TempDir()}
+	return f.startTask(func(ctx context.Context) error { return worker.Run(ctx, config) })
+}
+
+func TestWorkerThatStopsDuringAnUploadReturnsTheRun(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	stalled := make(chan struct{})
+	stop, wait := f.startStallingWorker(model.TypeOutputChunk, sync.OnceFunc(func() { close(stalled) }))
+	f.startJob("a", `head -c 1000000 /dev/zero > "$REALMLOG_OUTPUT"`)
+	<-stalled
+	stop()
+	require.NoError(t, wait())
+	f.startWorker("second")
+	f.awaitOutcomes(model.ReasonWorkerStopped, "succeeded")
+}
+
+func TestLeaseThatLapsesWhileTheStoreIsAvailableUsesAnAttempt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, shortLeaseTimeout)
+	f.startStallingWorker(model.TypeRunHeartbeat, func() {})
+	f.startJob("a", "sleep 600")
+	require.Equal(t, model.ReasonLeaseExpired, f.awaitRun("a").Reason)
+}
+
+func TestReplacedWorkerFinishesItsRuns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	_, wait := f.startWorker("w")
+	f.startJob("a", buildtest.ProcessTreeScript+buildtest.AwaitReleaseScript)
+	buildtest.AwaitProcessTree(t, f.directory, "a")
+	f.startWorker("w")
+	_, err := f.store.ReadStream(f.ctx, api.ReadStreamRequest{Stream: model.KindWorker.Stream("site", "w"), From: new(api.Version(1)), Wait: true})
+	require.NoError(t, err)
+	f.startJob("b", "true")
+	f.awaitRun("b")
+	buildtest.ReleaseJobs(t, f.directory)
+	require.ErrorContains(t, wait(), "another process has registered")
+	require.Equal(t, []string{"succeeded"}, f.readRuns().ForPartition("site/a").ListOutcomes())
+}

@@ -1,0 +1,16 @@
+# A killed worker left processes and directories behind
+
+**Found by.** An independent model tester.
+
+**Symptom.** After SIGKILL for a worker and its supervisor together, a descendant that had called `setsid` ran beside the retry. The
+directories of the runs were never deleted.
+
+**Cause.** Only those two processes knew the jobs' tag and the directory.
+
+**Fix.** The directory's name has the tag prefix, and its users hold a lock in it. A starting worker kills the tagged processes of each
+unlocked directory of its user, and deletes it. Unfinished files in the output directory are locked and swept in the same way.
+
+**Test.** `TestWorkerRemovesWhatADeadPredecessorLeft`.
+
+**Cost.** Outside the systemd unit, such a process still survives if no worker starts again in that directory: ending it needs a cgroup or a
+PID namespace. Directories of the earlier release have no lock and are left alone.
