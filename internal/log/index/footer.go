@@ -16,6 +16,8 @@ const runFormatVersion = 2
 // errObsoleteIDFormat has the remedy of damage: the run is rebuilt from the log.
 var errObsoleteIDFormat = fmt.Errorf("the event IDs have format version 1, which is rebuilt in the same way as %w", bincodec.ErrCorrupt)
 
+var errOtherIDKey = fmt.Errorf("the event IDs were hashed with another key or none, which is rebuilt in the same way as %w", bincodec.ErrCorrupt)
+
 // section is a sequence of pages in a run file. A run without IDs has only a tree.
 type section int
 
@@ -41,6 +43,8 @@ type footer struct {
 	commonPrefix string
 	// These counts are 0 if the run has no IDs. blockCount is the length of the block table.
 	streamFilterBlocks, blockCount, idPageCount int
+	// idKey is zero if the run has no IDs, or was written by a release that hashed them without a key.
+	idKey IDKey
 }
 
 func (f *footer) hasIDs() bool { return f.streamFilterBlocks > 0 }
@@ -82,12 +86,13 @@ func (f *footer) computeSalt() uint32 {
 }
 
 func (f *footer) encode() []byte {
-	payload := event.AppendMark(nil, event.Mark{Position: f.last, Hash: f.chainHash})
+	payload := event.AppendMark(nil, event.Mark{Position: f.last, Hash: f.idKey.maskChainHash(f.chainHash)})
 	for _, count := range []int{f.countEvents(), f.treePageCount, f.streamCount, f.streamFilterBlocks} {
 		payload = binary.AppendUvarint(payload, uint64(count))
 	}
 	payload = bincodec.AppendBytes(payload, f.commonPrefix)
 	payload = binary.AppendUvarint(binary.AppendUvarint(payload, uint64(f.blockCount)), uint64(f.idPageCount))
+	payload = append(payload, f.idKey[:]...)
 	padding := make([]byte, pageBytes-len(bincodec.EncodeEnvelope(runFormatVersion, payload)))
 	return bincodec.EncodeEnvelope(runFormatVersion, append(payload, padding...))
 }
@@ -101,10 +106,14 @@ func decodeFooter(page []byte) (footer, error) {
 	readCount := func() int { return int(min(reader.Uvarint(), math.MaxInt32)) }
 	mark, eventCount := event.ReadMark(reader), readCount()
 	result := footer{
-		extent: extent{first: mark.Position + 1 - api.Position(eventCount), last: mark.Position}, chainHash: mark.Hash,
+		extent:        extent{first: mark.Position + 1 - api.Position(eventCount), last: mark.Position},
 		treePageCount: readCount(), streamCount: readCount(), streamFilterBlocks: readCount(), commonPrefix: reader.Text(),
 		blockCount: readCount(), idPageCount: readCount(),
 	}
+	for index := range result.idKey {
+		result.idKey[index] = reader.Byte()
+	}
+	result.chainHash = result.idKey.maskChainHash(mark.Hash)
 	if reader.Err() != nil || eventCount == 0 || eventCount > maxUnfilteredRunEvents || result.treePageCount == 0 ||
 		max(result.streamCount, result.blockCount) > min(eventCount, maxRunEvents) || len(result.commonPrefix) > MaxNameBytes {
 		return footer{}, errMalformedPage

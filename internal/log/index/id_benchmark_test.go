@@ -113,3 +113,14 @@ func measureMisses(b *testing.B, x *Index, count int) float64 {
 	}
 	return float64(time.Since(start)) / float64(batchCount*len(lookups))
 }
+
+func BenchmarkHashID(b *testing.B) {
+	key := IDKey{1}
+	for name, hashID := range map[string]func(stream, id string) uint64{"public": HashID, "keyed": key.HashID} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				hashID("site-01/sensor/77614", "0194f3a2-7c1e-7b6a-9d42-5e8f0c3b1a77")
+			}
+		})
+	}
+}

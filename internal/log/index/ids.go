@@ -22,8 +22,8 @@ const (
 
 func hashName(name string) uint64 { return xxh3.HashString(name) }
 
-// HashID returns the hash of an event ID in the form of api.CanonicalEventID.
-// It is part of the file format.
+// HashID returns a hash of an event ID in the form of api.CanonicalEventID that is the same on every node.
+// It is part of the format of checkpoints. A client can choose collisions, so an index uses IDKey.HashID.
 func HashID(stream, canonicalID string) uint64 {
 	return xxh3.HashStringSeed(canonicalID, hashName(stream))
 }

@@ -25,7 +25,7 @@ type Entry struct {
 	Stream, Type string
 	// Head is that of Stream after the event. The versions of a stream are consecutive.
 	Head Head
-	// IDHash is from HashID. It is ignored without Options.IndexIDs.
+	// IDHash is from Options.IDKey. It is ignored without Options.IndexIDs.
 	IDHash uint64
 }
 
@@ -46,6 +46,8 @@ type Options struct {
 	// IndexIDs prepares the index for evaluating appends: it indexes event IDs
 	// and keeps filters and a cache of stream heads in memory.
 	IndexIDs bool
+	// IDKey is the result of LoadIDKey if IndexIDs is set. A run with another key is rebuilt.
+	IDKey IDKey
 	// Remote may be nil for a log that stores all of its events.
 	Remote Remote
 }
@@ -72,6 +74,7 @@ type Index struct {
 	remote    Remote
 	resources *Resources
 	indexIDs  bool
+	idKey     IDKey
 
 	// end is the last position that spans covers. It changes under mutex.
 	end          atomic.Uint64

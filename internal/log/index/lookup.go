@@ -9,7 +9,7 @@ const MaxLookupCount = prefetchCount
 type Lookup struct {
 	Stream     string
 	StreamHash uint64
-	// IDHash is from HashID.
+	// IDHash is from Options.IDKey.
 	IDHash uint64
 
 	// Head is valid if HasHead is set. Otherwise the caller needs Index.Head.

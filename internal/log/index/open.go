@@ -37,7 +37,7 @@ func parseRunName(text string) (name runName, isValid bool) {
 // With Options.IndexIDs it also rebuilds what they do not cover, as far as the
 // log is intact; otherwise that is left to Maintain and to queries.
 func Open(filesystem vfs.FS, directory string, source Source, options Options) (*Index, error) {
-	x := &Index{fs: filesystem, directory: directory, source: source, remote: options.Remote, resources: options.Resources, indexIDs: options.IndexIDs}
+	x := &Index{fs: filesystem, directory: directory, source: source, remote: options.Remote, resources: options.Resources, indexIDs: options.IndexIDs, idKey: options.IDKey}
 	if x.indexIDs {
 		x.heads.maxBytes = int(x.resources.options.HeadCacheBytes)
 	}
@@ -128,6 +128,9 @@ func (x *Index) loadRun(unverified *gap) (*run, error) {
 	r.footer, err = r.readFooter()
 	if err == nil && (r.extent != unverified.extent || r.chainHash != mark.Hash || r.hasIDs() != x.indexIDs) {
 		err = fmt.Errorf("%w: the run does not match the log at %s", bincodec.ErrCorrupt, mark)
+	}
+	if err == nil && r.idKey != x.idKey {
+		err = errOtherIDKey
 	}
 	if err == nil {
 		err = r.loadFences()

@@ -37,6 +37,8 @@ type ResourceOptions struct {
 	MemtableEvents int
 	// MaxOpenFiles bounds the index files that are kept open. The default is 128.
 	MaxOpenFiles int
+	// NewIDKey is the key of an index that has none yet, for a deterministic simulation. The default is random.
+	NewIDKey IDKey
 }
 
 // Resources holds the caches, the memtable budget and the background

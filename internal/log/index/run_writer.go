@@ -189,7 +189,7 @@ func (x *Index) createRun(first api.Position, end event.Mark, content runContent
 		return nil, err
 	}
 	r := x.newRun(runName{extent: bounds, sequence: x.lastSequence.Add(1)}.String())
-	r.extent, r.chainHash = bounds, end.Hash
+	r.extent, r.chainHash, r.idKey = bounds, end.Hash, x.idKey
 	temporaryPath := r.path + temporarySuffix
 	file, err := x.fs.Create(temporaryPath)
 	if err != nil {

@@ -110,6 +110,7 @@ type fixture struct {
 func newFixture(t require.TestingT, seed uint64, memtableEvents int, configure ...func(*fixture)) *fixture {
 	f := &fixture{t: t, random: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMemory(), options: Options{IndexIDs: true}}
 	f.resourceOptions.Index.MemtableEvents = memtableEvents
+	f.resourceOptions.Index.NewIDKey[0] = 1
 	for _, apply := range configure {
 		apply(f)
 	}

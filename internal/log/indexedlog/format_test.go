@@ -58,9 +58,18 @@ func TestVersion1RunsWithoutIDsAreKept(t *testing.T) {
 	require.Equal(t, runPaths, f.listIndexFiles())
 }
 
-// The first run has ID slots of 4 bytes and the second of 5. Each spans two blocks.
-func TestVersion2RunsAreKeptAndFindEveryID(t *testing.T) {
+func TestVersion2RunsWithUnkeyedIDsAreRebuilt(t *testing.T) {
 	f, runPaths := openStoredLog(t, "testdata/index-version2.zip", "own", 1300)
+	for _, runPath := range runPaths {
+		require.NotContains(t, f.listIndexFiles(), runPath)
+	}
+	f.checkAllEvents()
+	f.checkQueries(20)
+}
+
+// The first run has ID slots of 4 bytes and the second of 5. Each spans two blocks.
+func TestRunsWithKeyedIDsAreKeptAndFindEveryID(t *testing.T) {
+	f, runPaths := openStoredLog(t, "testdata/index-keyed.zip", "own", 1300)
 	f.scrubIndexes()
 	f.checkAllEvents()
 	f.checkQueries(20)

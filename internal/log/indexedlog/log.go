@@ -34,7 +34,7 @@ type Options struct {
 	// SplitSerial is nil if checkpoints omit no stream.
 	SplitSerial SplitSerialFunc
 
-	// hashID replaces index.HashID, to force collisions in tests.
+	// hashID replaces index.IDKey.HashID, to force collisions in tests.
 	hashID func(stream, canonicalID string) uint64
 }
 
@@ -69,6 +69,14 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	if options.Resources == nil {
 		options.Resources = NewResources(ResourceOptions{})
 	}
+	indexDirectory := filepath.Join(directory, IndexDirectory)
+	indexOptions := index.Options{Resources: options.Resources.indexes, IndexIDs: options.IndexIDs}
+	if options.IndexIDs {
+		var err error
+		if indexOptions.IDKey, err = index.LoadIDKey(fs, indexDirectory, indexOptions.Resources); err != nil {
+			return nil, err
+		}
+	}
 	events, err := eventlog.Open(fs, directory, eventlog.Options{
 		Cache: options.Resources.blocks, SegmentBytes: options.Resources.segmentBytes, EncodeInBackground: options.Resources.encodeInBackground,
 		Remote: NewRemote(options.Locator),
@@ -76,7 +84,7 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{Log: events, source: newIndexSource(events, options), readAheadSlots: options.Resources.readAheadSlots,
+	l := &Log{Log: events, source: newIndexSource(events, options, indexOptions.IDKey), readAheadSlots: options.Resources.readAheadSlots,
 		readConcurrency: options.Resources.readConcurrency, splitSerial: options.SplitSerial}
 	l.SetCheckpoint(checkpoint.Open(events, checkpoint.Root{}, options.Resources.checkpointPages))
 	l.remote = remoteSegments{Locator: options.Locator, events: events}
@@ -84,8 +92,8 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 		err = events.Truncate(*options.TruncateAfter)
 	}
 	if err == nil {
-		indexOptions := index.Options{Resources: options.Resources.indexes, IndexIDs: options.IndexIDs, Remote: l.remote}
-		l.index, err = index.Open(fs, filepath.Join(directory, IndexDirectory), l.source, indexOptions)
+		indexOptions.Remote = l.remote
+		l.index, err = index.Open(fs, indexDirectory, l.source, indexOptions)
 	}
 	if err != nil {
 		return nil, errors.Join(err, events.Close())

@@ -75,7 +75,7 @@ func WriteSegment(writer io.Writer, log *eventlog.Log, positions eventlog.Range,
 	var run []byte
 	if options.HasIndex {
 		run, err = options.runStep(func() ([]byte, error) {
-			return index.BuildRun(newIndexSource(log, Options{}), positions.First, info.End)
+			return index.BuildRun(newIndexSource(log, Options{}, index.IDKey{}), positions.First, info.End)
 		})
 		if err != nil {
 			return info, err

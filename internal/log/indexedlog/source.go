@@ -16,13 +16,13 @@ type indexSource struct {
 	hashID  func(stream, canonicalID string) uint64
 }
 
-func newIndexSource(events *eventlog.Log, options Options) *indexSource {
+func newIndexSource(events *eventlog.Log, options Options, idKey index.IDKey) *indexSource {
 	source := &indexSource{Log: events, columns: eventlog.Headers, hashID: options.hashID}
 	if options.IndexIDs {
 		source.columns |= eventlog.IDs
 	}
 	if source.hashID == nil {
-		source.hashID = index.HashID
+		source.hashID = idKey.HashID
 	}
 	return source
 }

@@ -122,7 +122,7 @@ func (f *fleet) addRealm(name string, nodeCount int) *realm {
 		maxWindowBytes: simulation.DrawItem(f.Scheduler, 16<<10, 1<<20), minFreeBytes: simulation.DrawItem[uint64](f.Scheduler, 0, reserveBytes),
 		resources: indexedlog.ResourceOptions{
 			ReadConcurrency: 1, BlockCacheBytes: simulation.DrawItem[int64](f.Scheduler, 1<<20, 0, 0), SegmentBytes: simulation.DrawItem[int64](f.Scheduler, 1, 40<<10),
-			Index: index.ResourceOptions{MemtableEvents: simulation.DrawItem(f.Scheduler, 16, 200), HeadCacheBytes: 64 << 10, PageCacheBytes: 64 << 10, MaxOpenFiles: 4},
+			Index: index.ResourceOptions{MemtableEvents: simulation.DrawItem(f.Scheduler, 16, 200), HeadCacheBytes: 64 << 10, PageCacheBytes: 64 << 10, MaxOpenFiles: 4, NewIDKey: index.IDKey{1}},
 		},
 		servers: map[*simulation.Node]*server{},
 	}

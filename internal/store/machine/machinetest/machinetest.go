@@ -52,7 +52,7 @@ func Open(t T, config machine.Config) *Node {
 	}
 	config.Directory = cmp.Or(config.Directory, Directory)
 	if config.Resources == nil {
-		config.Resources = indexedlog.NewResources(indexedlog.ResourceOptions{ReadConcurrency: 1, Index: index.ResourceOptions{MemtableEvents: 256}})
+		config.Resources = indexedlog.NewResources(indexedlog.ResourceOptions{ReadConcurrency: 1, Index: index.ResourceOptions{MemtableEvents: 256, NewIDKey: index.IDKey{1}}})
 	}
 	opened, err := machine.Open(config)
 	require.NoError(t, err)
