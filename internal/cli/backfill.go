@@ -24,7 +24,7 @@ var backfillResource = resource[api.Backfill]{
 
 var backfillListing = listing[api.Backfill]{
 	plural:  "backfills",
-	filters: []string{"state", "partition-prefix"},
+	filters: []string{"state", "partition-prefix"}, hasRequests: true,
 	columns: []any{"ID", "PARTITIONS", "STATE", "TOTAL", "SATISFIED", "FAILED", "ACTIVE", "CREATED"},
 	formatRow: func(backfill api.Backfill) []any {
 		return []any{

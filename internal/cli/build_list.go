@@ -20,7 +20,9 @@ type listing[Item any] struct {
 	// plural is also the name of the list in JSON output.
 	plural  string
 	filters []string
-	columns []any
+	// hasRequests is true if a realm also has items for the partitions of others, so that a prefix does not select the realm.
+	hasRequests bool
+	columns     []any
 	// formatRow returns the cells for columns.
 	formatRow func(Item) []any
 	fetchPage func(context.Context, api.Builds, api.BuildListRequest) (items []Item, next string, err error)
@@ -34,7 +36,9 @@ func (l listing[Item]) newCommand() *cobra.Command {
 		Short: "List " + l.plural,
 		Args:  rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
-			request.Realm = cmp.Or(request.Realm, extractRealm(request.PartitionPrefix))
+			if !l.hasRequests {
+				request.Realm = cmp.Or(request.Realm, extractRealm(request.PartitionPrefix))
+			}
 			if request.Realm == "" && !isRealmSelected(command) {
 				request.Realm = api.AllRealms
 			}

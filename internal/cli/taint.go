@@ -17,7 +17,7 @@ var taintResource = resource[api.Taint]{
 
 var taintListing = listing[api.Taint]{
 	plural:  "taints",
-	filters: []string{"state", "partition-prefix"},
+	filters: []string{"state", "partition-prefix"}, hasRequests: true,
 	columns: []any{"ID", "PARTITION", "STATE", "CREATED", "REASON"},
 	formatRow: func(taint api.Taint) []any {
 		return []any{taint.Realm + "/" + taint.ID, taint.Partition, formatState(taint.State, taint.PendingDelivery), formatTime(taint.CreatedAt), taint.Reason}

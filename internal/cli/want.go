@@ -20,7 +20,7 @@ var wantResource = resource[api.Want]{
 
 var wantListing = listing[api.Want]{
 	plural:  "wants",
-	filters: []string{"state", "source", "partition-prefix"},
+	filters: []string{"state", "source", "partition-prefix"}, hasRequests: true,
 	columns: []any{"ID", "PARTITION", "STATE", "SOURCE", "CREATED"},
 	formatRow: func(want api.Want) []any {
 		return []any{want.Realm + "/" + want.ID, want.Partition, formatState(want.State, want.PendingDelivery), want.Source, formatTime(want.CreatedAt)}

@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"cmp"
+	"encoding/json"
 	"iter"
 	"slices"
 	"strings"
@@ -100,14 +101,14 @@ func (l listing[T]) readPage(q *query, request api.BuildListRequest) (items []T,
 	}
 	firstRealm, firstToken, _ := strings.Cut(request.After, ":")
 	tokens := map[string]string{firstRealm: firstToken}
-	items = []T{}
+	items, pageBytes := []T{}, 0
 	for _, realm := range slices.DeleteFunc(realms, func(realm string) bool { return realm < firstRealm }) {
 		for entry, err := range l.scan(realm, tokens[realm]) {
 			if err != nil {
 				return nil, "", err
 			}
 			q.cost++
-			if q.cost > maxPageCost && next != "" || len(items) == cmp.Or(request.Limit, api.DefaultBuildListLimit) {
+			if q.cost > maxPageCost && next != "" || pageBytes >= api.MaxPageBytes || len(items) == cmp.Or(request.Limit, api.DefaultBuildListLimit) {
 				return items, next, nil
 			}
 			next = realm + ":" + entry.token
@@ -116,7 +117,9 @@ func (l listing[T]) readPage(q *query, request api.BuildListRequest) (items []T,
 			}
 			q.scannedEvent = entry.event
 			if item, _, err := l.describe(q, realm, entry.name); err == nil && l.readFields(item).matchesFilter(request) {
-				items = append(items, item)
+				// An item with an encoding error fails the response later.
+				encoded, _ := json.Marshal(item)
+				items, pageBytes = append(items, item), pageBytes+len(encoded)
 			} else if err != nil && !isAbsent(err) && !model.IsNotExported(err) && !model.IsDeleted(err) {
 				return nil, "", err
 			}

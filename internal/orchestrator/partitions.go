@@ -122,13 +122,19 @@ func FormatPartitionToken(name string) string {
 	return realm + ":" + path[:lastIndex] + string([]byte{path[lastIndex] - 1, 0xff})
 }
 
+// ResolvePartitionListRealm returns the realm selector that ListPartitions uses: unless request names a realm, that of its prefix.
+func ResolvePartitionListRealm(request api.BuildListRequest) string {
+	if prefixRealm, _, hasRealm := strings.Cut(request.PartitionPrefix, "/"); hasRealm && (request.Realm == "" || request.Realm == api.AllRealms) {
+		return prefixRealm
+	}
+	return request.Realm
+}
+
 // ListPartitions implements api.Builds.
 func (o *Orchestrator) ListPartitions(ctx context.Context, request api.BuildListRequest) (list api.PartitionList, err error) {
 	q := o.newQuery(ctx)
-	prefixRealm, pathPrefix, hasRealm := strings.Cut(request.PartitionPrefix, "/")
-	if hasRealm && (request.Realm == "" || request.Realm == api.AllRealms) {
-		request.Realm = prefixRealm
-	}
+	request.Realm = ResolvePartitionListRealm(request)
+	_, pathPrefix, _ := strings.Cut(request.PartitionPrefix, "/")
 	list.Partitions, list.Next, err = listing[api.Partition]{
 		kind: model.KindPartition, hasJob: true, hasPartition: true, describe: describePartition,
 		states: formatStates(api.PartitionMissing, api.PartitionBuilding, api.PartitionBuilt, api.PartitionFailed, api.PartitionTainted, api.PartitionStale),

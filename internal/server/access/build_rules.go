@@ -69,6 +69,9 @@ func checkOwnerRead[Item any](ctx context.Context, item Item, partitions string,
 	return item, nil
 }
 
+// selectTaintOwner returns the partitions for checkOwnerRead. A cascade has none, and taints those of its own realm.
+func selectTaintOwner(taint api.Taint) string { return cmp.Or(taint.Partition, taint.Realm) }
+
 // omitUnreadable is checkOwnerRead for a list.
 func omitUnreadable[Item any](ctx context.Context, items []Item, extractPartition func(Item) string) []Item {
 	return slices.DeleteFunc(items, func(item Item) bool { return requireBuildRead(ctx, extractPartition(item)) != nil })

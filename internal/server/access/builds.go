@@ -6,6 +6,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/auth"
+	"github.com/kolvana/realmlog/internal/orchestrator"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -88,12 +89,12 @@ func (b builds) CreateTaint(ctx context.Context, request api.CreateTaintRequest)
 
 func (b builds) GetTaint(ctx context.Context, request api.GetRequest) (api.Taint, error) {
 	taint, err := callUnlessDenied(ctx, b.inner.GetTaint, request, b.requireItemRead(ctx, request.ID))
-	return checkOwnerRead(ctx, taint, taint.Partition, err)
+	return checkOwnerRead(ctx, taint, selectTaintOwner(taint), err)
 }
 
 func (b builds) ListTaints(ctx context.Context, request api.BuildListRequest) (api.TaintList, error) {
 	list, err := callUnlessDenied(ctx, b.inner.ListTaints, request, b.requireListRead(ctx, request))
-	list.Taints = omitUnreadable(ctx, list.Taints, func(taint api.Taint) string { return taint.Partition })
+	list.Taints = omitUnreadable(ctx, list.Taints, selectTaintOwner)
 	return list, err
 }
 
@@ -120,6 +121,7 @@ func (b builds) GetPartition(ctx context.Context, request api.PartitionRequest) 
 }
 
 func (b builds) ListPartitions(ctx context.Context, request api.BuildListRequest) (api.PartitionList, error) {
+	request.Realm = orchestrator.ResolvePartitionListRealm(request)
 	return callUnlessDenied(ctx, b.inner.ListPartitions, request, b.requireListRead(ctx, request))
 }
 
