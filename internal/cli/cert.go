@@ -130,11 +130,14 @@ func (c *certFlags) newRevokeCommand() *cobra.Command {
 			case err != nil:
 				return err
 			case len(records) == 0:
-				return fmt.Errorf("no certificate of %q matches; see `realmlog cert list`", arguments[0])
+				return fmt.Errorf("no certificate of %q matches; see `realmlog cert list`; to revoke one that a restored directory lacks, issue another for its name and revoke that name", arguments[0])
 			case isDryRun:
 				return printCertificates(command, records)
 			}
-			return c.revokeRecords(command, issuer, records)
+			if command.Flags().Changed("serial") {
+				return c.revokeRecords(command, issuer, records)
+			}
+			return c.revokeRecords(command, issuer, records, arguments[0])
 		},
 	}
 	command.Flags().StringVar(&serial, "serial", "", "revoke only the certificate with this serial `number`")
@@ -143,11 +146,11 @@ func (c *certFlags) newRevokeCommand() *cobra.Command {
 	return command
 }
 
-func (c *certFlags) revokeRecords(command *cobra.Command, issuer *certs.Issuer, records []certs.Record) error {
+func (c *certFlags) revokeRecords(command *cobra.Command, issuer *certs.Issuer, records []certs.Record, names ...string) error {
 	if err := requireConfirmation(command, fmt.Sprintf("revoke %d certificates of realm %s permanently", len(records), records[0].Realm)); err != nil {
 		return err
 	}
-	if err := issuer.Revoke(records); err != nil {
+	if err := issuer.Revoke(records, names...); err != nil {
 		return err
 	}
 	for index := range records {

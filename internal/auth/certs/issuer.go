@@ -97,7 +97,7 @@ func (i *Issuer) Issue(subject Subject, hosts []string, validity time.Duration) 
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: subject.Name, OrganizationalUnit: []string{subject.Realm}},
-		URIs:        []*url.URL{subject.formatURI(time.Now())},
+		URIs:        []*url.URL{subject.formatURI(i.selectIssueTime(subject))},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -127,6 +127,16 @@ func (i *Issuer) Issue(subject Subject, hosts []string, validity time.Duration) 
 	}
 	files := Files{Certificate: stem + ".crt", Key: stem + ".key"}
 	return files, writeKeyPair(files, certificate.Raw, key)
+}
+
+// selectIssueTime keeps a clock that was set back from issuing a certificate that a name revocation covers.
+func (i *Issuer) selectIssueTime(subject Subject) time.Time {
+	// An unreadable list does not prevent a renewal. List and Revoke report it.
+	revocations, _ := ReadRevocations(i.revocationsPath(), i.certificate)
+	if revokedAt := revocations.findRevocationTime(subject); !time.Now().After(revokedAt) {
+		return revokedAt.Add(time.Nanosecond)
+	}
+	return time.Now()
 }
 
 // signNewKey generates a key and its certificate, self-signed if the issuer has no key yet.

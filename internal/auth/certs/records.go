@@ -51,7 +51,7 @@ func (i *Issuer) List() ([]Record, error) {
 		serialNumber := certificate.SerialNumber
 		records = append(records, Record{
 			Subject: subject, Serial: formatSerial(serialNumber), Expires: certificate.NotAfter,
-			Revoked: revocations.hasSerial(serialNumber), serialNumber: serialNumber,
+			Revoked: revocations.CheckCertificate(certificate) != nil, serialNumber: serialNumber,
 		})
 	}
 	slices.SortFunc(records, func(a, b Record) int {
@@ -61,7 +61,8 @@ func (i *Issuer) List() ([]Record, error) {
 }
 
 // Revoke adds records, which List returned, to the revocation list. It joins several lists in that file into one.
-func (i *Issuer) Revoke(records []Record) error {
+// It also revokes all certificates issued so far for names, each of which is REALM or REALM/NAME.
+func (i *Issuer) Revoke(records []Record, names ...string) error {
 	// Without the lock, one of two concurrent calls would overwrite the other's entries.
 	lock, err := new(vfs.OS).Lock(i.revocationsPath() + ".lock")
 	if err != nil {
@@ -82,6 +83,9 @@ func (i *Issuer) Revoke(records []Record) error {
 	}
 	for _, record := range records {
 		entries = append(entries, x509.RevocationListEntry{SerialNumber: record.serialNumber, RevocationTime: time.Now()})
+	}
+	for _, name := range names {
+		entries = append(entries, x509.RevocationListEntry{SerialNumber: formatNameRevocation(name, time.Now()), RevocationTime: time.Now()})
 	}
 	slices.SortStableFunc(entries, func(a, b x509.RevocationListEntry) int { return a.SerialNumber.Cmp(b.SerialNumber) })
 	entries = slices.CompactFunc(entries, func(a, b x509.RevocationListEntry) bool { return a.SerialNumber.Cmp(b.SerialNumber) == 0 })

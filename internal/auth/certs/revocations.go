@@ -50,7 +50,9 @@ func (r Revocations) Merge(other Revocations) Revocations {
 
 // CheckCertificate returns an error if certificate is revoked.
 func (r Revocations) CheckCertificate(certificate *x509.Certificate) error {
-	if r.hasSerial(certificate.SerialNumber) {
+	// A certificate without a valid subject has no name revocation.
+	subject, _ := ParseSubject(certificate)
+	if r.hasSerial(certificate.SerialNumber) || !ParseIssueTime(certificate).After(r.findRevocationTime(subject)) {
 		return fmt.Errorf("certificate %s of %q is revoked", formatSerial(certificate.SerialNumber), certificate.Subject.CommonName)
 	}
 	return nil
