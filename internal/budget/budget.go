@@ -31,11 +31,11 @@ const (
 //  2. TryReserve refuses an owner that holds as much as is still free, so n such owners leave 1/(n+1) to the others.
 //  3. Reserve waits. Owners take turns, and the reservations of one owner are granted in order.
 //  4. If reservations wait while three quarters of their class are bytes that clients do not read, the
-//     connection with the oldest is closed, once those are stallTimeout old. Ending only
+//     connection with the oldest is closed, once those are stallTimeout old, unless they only wait for a slow link. Ending only
 //     the call would free nothing: gRPC queues a call's status behind its unsent messages.
 type Budget struct {
-	livePages   *rate.Limiter
-	outputReads *semaphore.Weighted
+	livePages               *rate.Limiter
+	outputReads, trialReads *semaphore.Weighted
 	// clients has each open *Client as a key.
 	clients sync.Map
 
@@ -50,7 +50,9 @@ type classState struct {
 	usedBytes, unsentBytes    int64
 	// withheldBytes lowers maxBytes. See Reservation.ReleaseAnswered.
 	withheldBytes int64
-	refusal       *api.Error
+	// overdraftBytes is the part of usedBytes that was added without waiting for room. See ReadRepeatablePage.
+	overdraftBytes int64
+	refusal        *api.Error
 	// accounts has the owners that hold or await bytes.
 	accounts map[any]*account
 	// turns has each *account with waiters, the next one first.
@@ -78,6 +80,7 @@ type waiter struct {
 // New returns a Budget of capacity bytes.
 func New(capacity int64) *Budget {
 	b := &Budget{sharedBytes: capacity, livePages: rate.NewLimiter(livePagesPerSecond, livePageBurst), outputReads: semaphore.NewWeighted(maxOutputReads)}
+	b.trialReads = semaphore.NewWeighted(maxTrialReads)
 	for class, limit := range classLimits {
 		state := &b.classes[class]
 		state.maxBytes = min(capacity/shareCount*limit.maxShares, limit.maxBytes)
@@ -142,6 +145,9 @@ func (b *Budget) addBytes(reservation *Reservation, delta int64) {
 	reservation.byteCount += delta
 	if reservation.unsentElement != nil {
 		state.unsentBytes += delta
+	}
+	if reservation.isOverdraft {
+		state.overdraftBytes += delta
 	}
 	holder := state.findOrAddAccount(reservation.owner)
 	holder.usedBytes += delta
@@ -235,8 +241,17 @@ func (b *Budget) findStalledClient(state *classState) *Client {
 	if state.turns.Len() == 0 || state.unsentBytes <= (state.usedBytes+b.countFreeBytes(state))/4*3 && state.unsentBytes < state.usedBytes {
 		return nil
 	}
-	if oldest := state.unsent.Front().Value.(*Reservation); time.Since(oldest.unsentSince) >= stallTimeout {
-		return oldest.owner.(*Client)
+	isDraining := map[*Client]bool{}
+	for element := state.unsent.Front(); element != nil; element = element.Next() {
+		unsent := element.Value.(*Reservation)
+		if time.Since(unsent.unsentSince) < stallTimeout {
+			break
+		}
+		client := unsent.owner.(*Client)
+		if !isDraining[client] && !client.isDraining() {
+			return client
+		}
+		isDraining[client] = true
 	}
 	return nil
 }

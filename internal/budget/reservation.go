@@ -9,9 +9,10 @@ import (
 // Reservation is the bytes that one owner holds of one class for one purpose. Methods are safe
 // for concurrent use. A nil Reservation, as for a call from within the node, grants everything.
 type Reservation struct {
-	budget *Budget
-	state  *classState
-	owner  any
+	budget      *Budget
+	state       *classState
+	owner       any
+	isOverdraft bool
 
 	// The mutex of budget guards the other fields.
 	byteCount  int64

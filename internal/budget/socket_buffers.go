@@ -64,6 +64,22 @@ func (c *Client) measureSocketBytes() int64 {
 	return int64(counters[unix.SK_MEMINFO_RMEM_ALLOC]) + int64(counters[unix.SK_MEMINFO_WMEM_QUEUED])
 }
 
+// isDraining reports whether c takes bytes as fast as its link delivers them. Closing it would only make its client request them again.
+// It is false for a closed receive window, for a silent link, and for a gRPC call whose flow control leaves the socket idle.
+func (c *Client) isDraining() (isDraining bool) {
+	c.controlSocket(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return
+		}
+		// On a congested link, repeated retransmission timeouts pause a healthy connection.
+		const maxTimeoutCount = 8
+		maxPause := max(stallTimeout, maxTimeoutCount*time.Duration(info.Rtt+4*info.Rttvar)*time.Microsecond)
+		isDraining = info.Notsent_bytes > 0 && time.Duration(max(info.Last_data_sent, info.Last_ack_recv))*time.Millisecond < maxPause
+	})
+	return isDraining
+}
+
 // limitUnsentBytes keeps the kernel from buffering several MiB for a stalled client. It does not limit the bytes in flight.
 func (c *Client) limitUnsentBytes() {
 	const maxUnsentBytes = 128 << 10

@@ -35,12 +35,12 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 		plan.watchKey, plan.interval = watchKey{name: request.Stream}, recheckInterval
 	}
 	err = s.runRead(ctx, plan, func(view *machine.View, _ bool) (isComplete bool, err error) {
-		err = budget.ReadPage(ctx, request.Limit, func(limit budget.PageLimit) (_ int, err error) {
+		err = budget.ReadRepeatablePage(ctx, request.Limit, func(limit budget.PageLimit) (_ int, err error) {
 			limited := request
 			limited.Limit = limit.MaxItems
 			page, err = view.ReadStreamWithin(limited, limit.MaxBytes)
 			return budget.CountEventBytes(page.Events), err
-		})
+		}, func() { page = api.StreamPage{} })
 		if err != nil {
 			return false, err
 		}
@@ -83,12 +83,12 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 // Each match of a filter can cost the decoding of a block, so a filtered subscription gets short pages.
 func (s *Store) readEventPage(ctx context.Context, view *machine.View, request api.ReadEventsRequest) (page api.EventPage, err error) {
 	readPage := func() (byteCount int, err error) {
-		err = budget.ReadPage(ctx, request.Limit, func(limit budget.PageLimit) (_ int, err error) {
+		err = budget.ReadRepeatablePage(ctx, request.Limit, func(limit budget.PageLimit) (_ int, err error) {
 			request.Limit = limit.MaxItems
 			page, err = view.ReadEventsWithin(request, limit.MaxBytes)
 			byteCount = budget.CountEventBytes(page.Events)
 			return byteCount, err
-		})
+		}, func() { page = api.EventPage{} })
 		return byteCount, err
 	}
 	if budget.ClientFrom(ctx) != nil && request.Limit >= minBackgroundPageEvents && countRemainingEvents(view, &request) >= minBackgroundBacklog {
@@ -122,10 +122,10 @@ func (s *Store) ListStreams(ctx context.Context, request api.ListStreamsRequest)
 		return list, err
 	}
 	err = s.readOnce(ctx, request.Stale, func(view *machine.View) error {
-		return budget.ReadPage(ctx, request.Limit, func(budget.PageLimit) (_ int, err error) {
+		return budget.ReadRepeatablePage(ctx, request.Limit, func(budget.PageLimit) (_ int, err error) {
 			list, err = view.ListStreams(request)
 			return len(list.Streams) * api.MaxStreamBytes, err
-		})
+		}, func() { list = api.StreamList{} })
 	})
 	return list, err
 }

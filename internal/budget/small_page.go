@@ -1,0 +1,64 @@
+package budget
+
+import (
+	"context"
+)
+
+const (
+	// smallPageBytes is the size up to which a page does not wait behind large ones.
+	smallPageBytes = 16 << 10
+	// Small pages may exceed the class Read by 1/overdraftShare of its maximum.
+	overdraftShare = 16
+	// maxTrialReads bounds the reads whose pages are not charged yet. Each has at most one event beyond smallPageBytes.
+	maxTrialReads = 4
+)
+
+// ReadRepeatablePage is ReadPage for a read that may be called twice. The size of a page is known only once it is read. So instead
+// of waiting for memory, it first tries whether the page is small. If not, it calls discard, which must drop every reference to the page.
+func ReadRepeatablePage(ctx context.Context, maxItems int, read func(PageLimit) (byteCount int, err error), discard func()) error {
+	if c := findCall(ctx); c != nil {
+		c.releasePage()
+		if isComplete, err := c.trySmallPage(ctx, maxItems, read, discard); isComplete || err != nil {
+			return err
+		}
+	}
+	return ReadPage(ctx, maxItems, read)
+}
+
+func (c *call) trySmallPage(ctx context.Context, maxItems int, read func(PageLimit) (int, error), discard func()) (isComplete bool, _ error) {
+	b := c.owner.budget
+	limit := b.selectPageLimit(maxItems, c.isSubscription)
+	if !b.needsTrialRead(limit.countReservedBytes()) {
+		return false, nil
+	}
+	if b.trialReads.Acquire(ctx, 1) != nil {
+		return false, newWaitError(ctx)
+	}
+	defer b.trialReads.Release(1)
+	// A page below this limit was not cut by it.
+	limit.MaxBytes = smallPageBytes
+	byteCount, err := read(limit)
+	if err == nil && byteCount < smallPageBytes && b.hasOverdraft() {
+		c.page = c.owner.NewReservation(Read)
+		c.page.isOverdraft = true
+		c.holdPage(byteCount)
+		return true, nil
+	}
+	discard()
+	return false, err
+}
+
+// needsTrialRead reports whether a reservation of byteCount would wait.
+func (b *Budget) needsTrialRead(byteCount int) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	state := &b.classes[Read]
+	return state.turns.Len() > 0 || !b.hasRoom(state, int64(byteCount))
+}
+
+func (b *Budget) hasOverdraft() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	state := &b.classes[Read]
+	return state.overdraftBytes < state.maxBytes/overdraftShare
+}
