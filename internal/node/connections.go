@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kolvana/realmlog/internal/budget"
+	"github.com/kolvana/realmlog/internal/transport"
 )
 
 // connectionsPerCore bounds the runnable handlers that a consensus message can wait behind.
@@ -15,9 +16,16 @@ const connectionsPerCore = 2048
 // selectConnectionLimit returns the limit of each of the two client ports. It leaves
 // a third of the file descriptors to the store and the peers.
 func selectConnectionLimit() int {
-	limit := connectionsPerCore * runtime.GOMAXPROCS(0)
+	return limitToDescriptors(connectionsPerCore*runtime.GOMAXPROCS(0), 3)
+}
+
+// selectHandshakeLimit returns the limit of unauthenticated connections of the peer port and of the link port.
+func selectHandshakeLimit() int { return limitToDescriptors(transport.DefaultMaxHandshakes, 32) }
+
+// limitToDescriptors lowers limit to 1/divisor of the open file limit.
+func limitToDescriptors(limit int, divisor uint64) int {
 	if descriptors := new(unix.Rlimit); unix.Getrlimit(unix.RLIMIT_NOFILE, descriptors) == nil {
-		return int(min(uint64(limit), descriptors.Cur/3))
+		return int(min(uint64(limit), descriptors.Cur/divisor))
 	}
 	return limit
 }

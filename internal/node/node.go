@@ -88,8 +88,8 @@ func Run(ctx context.Context, config Config, options Options) (err error) {
 
 func (n *node) openComponents() (err error) {
 	config := n.config
-	n.peers = &transport.Endpoint{Local: config.identity(), Security: n.authority.NodeSecurity()}
-	n.links = &transport.Endpoint{Local: config.identity(), Security: n.authority.NodeSecurity(), AcceptsOtherRealms: true}
+	n.peers = &transport.Endpoint{Local: config.identity(), Security: n.authority.NodeSecurity(), MaxHandshakes: selectHandshakeLimit()}
+	n.links = &transport.Endpoint{Local: config.identity(), Security: n.authority.NodeSecurity(), MaxHandshakes: selectHandshakeLimit(), AcceptsOtherRealms: true}
 	peers := routedNetwork{Network: n.peers, routes: config.PeerRoutes}
 	archive, err := config.Archive.open()
 	if err != nil {

@@ -2,12 +2,9 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
-	"log"
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/internal/auth/httpguard"
@@ -65,9 +62,9 @@ func (n *node) serveHTTP(ctx context.Context) error {
 		Backend: n.backend, Scheduler: n.store.Scheduler(), Admission: n.newAdmission(), Builds: n.builds, Maintenance: n.maintenance, Routes: routes,
 	})
 	limited := n.budget.WrapListener(n.listeners.http, selectConnectionLimit())
-	listener := net.Listener(limited)
-	if tlsConfig := n.authority.ClientPortTLS(); tlsConfig != nil {
-		listener, handler = tls.NewListener(listener, tlsConfig), access.AuthenticateHTTP(n.authority, handler)
+	listener := headerListener{Listener: limited, tlsConfig: n.authority.ClientPortTLS()}
+	if listener.tlsConfig != nil {
+		handler = access.AuthenticateHTTP(n.authority, handler)
 	}
 	server := &http.Server{
 		Handler:           limitKeepAlives(limited, httpguard.ProtectNames(handler, n.authority.HasHostName, n.config.LocalMember().HTTPAddress)),
@@ -75,20 +72,9 @@ func (n *node) serveHTTP(ctx context.Context) error {
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    httpMaxHeaderBytes,
-		ErrorLog:          log.New(httpErrorWriter{}, "", 0),
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+		ConnState:         trackHeaderState,
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	return server.Serve(listener)
-}
-
-// httpErrorWriter logs the messages of net/http. Anyone on the network can fail a handshake, so those are debug messages.
-type httpErrorWriter struct{}
-
-func (httpErrorWriter) Write(line []byte) (int, error) {
-	if message := strings.TrimSpace(string(line)); strings.HasPrefix(message, "http: TLS handshake error") {
-		slog.Debug(message)
-	} else {
-		slog.Warn(message)
-	}
-	return len(line), nil
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type Endpoint struct {
 	DialSocket func(ctx context.Context, address string) (net.Conn, error)
 	// MinFormat returns the version that the other end must support; nil selects format.Oldest.
 	MinFormat func() format.Version
+	// MaxHandshakes bounds the accepted connections that have not completed their handshake.
+	MaxHandshakes int
 
 	handlers sync.Map
 }
@@ -79,11 +82,14 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	pending := pendingHandshakes{byHost: map[string][]net.Conn{}}
 	for {
 		stream, err := listener.Accept()
 		switch {
 		case err == nil:
-			handlers.Go(func() { e.serveSocket(ctx, socket.Wrap(stream)) })
+			stream = socket.Wrap(stream)
+			endHandshake := pending.addSocket(stream, cmp.Or(e.MaxHandshakes, DefaultMaxHandshakes))
+			handlers.Go(func() { e.serveSocket(ctx, stream, endHandshake) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -95,12 +101,13 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (e *Endpoint) serveSocket(ctx context.Context, stream net.Conn) {
+func (e *Endpoint) serveSocket(ctx context.Context, stream net.Conn, endHandshake func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = stream.Close() })
 	_ = stream.SetDeadline(time.Now().Add(handshakeTimeout))
 	conn, handler, err := e.runServerHandshake(ctx, stream)
+	endHandshake()
 	if conn != nil {
 		defer conn.Close()
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
@@ -51,7 +52,8 @@ func findClient(ctx context.Context) *budget.Client {
 	return budget.FindClient(remote.LocalAddr)
 }
 
-// chargeUnaryRequests is chargeRequests for unary methods, which receive their message before any interceptor runs.
+// chargeUnaryRequests is chargeRequests for unary methods. It runs the interceptors first, without
+// the message, so that a call without credentials is refused before any memory is reserved for that.
 func chargeUnaryRequests(description *grpc.ServiceDesc) *grpc.ServiceDesc {
 	charged := *description
 	charged.Methods = slices.Clone(charged.Methods)
@@ -59,7 +61,15 @@ func chargeUnaryRequests(description *grpc.ServiceDesc) *grpc.ServiceDesc {
 		charged.Methods[index].Handler = func(server any, ctx context.Context, _ func(any) error, intercept grpc.UnaryServerInterceptor) (reply any, err error) {
 			call := newReceiver(ctx, protoconv.MaxSmallRequestBytes, oneMessage)
 			err = call.run(func() (err error) {
-				reply, err = method.Handler(server, ctx, call.receiveMessage, intercept)
+				handle := func(ctx context.Context, _ any) (any, error) {
+					return method.Handler(server, ctx, func(message any) error { return call.receiveUnlessCanceled(ctx, message) }, nil)
+				}
+				if intercept == nil {
+					reply, err = handle(ctx, nil)
+				} else {
+					fullMethod, _ := grpc.Method(ctx)
+					reply, err = intercept(ctx, nil, &grpc.UnaryServerInfo{Server: server, FullMethod: fullMethod}, handle)
+				}
 				return err
 			})
 			return reply, err
@@ -156,10 +166,25 @@ func newReceiver(ctx context.Context, maxMessageBytes int, use messageUse) *rece
 	return r
 }
 
+// countMetadataBytes estimates the memory of the metadata that the call of ctx keeps.
+func countMetadataBytes(ctx context.Context) (byteCount int) {
+	const fieldOverheadBytes = 128
+	fields, _ := metadata.FromIncomingContext(ctx)
+	for key, values := range fields {
+		for _, value := range values {
+			byteCount += fieldOverheadBytes + len(key) + len(value)
+		}
+	}
+	return byteCount
+}
+
 // run admits the call and passes it to handle, after whose return only a rawMessage may still be received.
 func (r *receiver) run(handle func() error) error {
 	admission, err := r.request.Client.AdmitCall()
 	defer admission.Release()
+	if excessBytes := countMetadataBytes(r.ctx) - budget.FreeRequestBytes; err == nil && excessBytes > 0 {
+		err = admission.TryReserve(excessBytes)
+	}
 	if err == nil {
 		err = handle()
 	}
@@ -193,6 +218,15 @@ func (r *receiver) receiveMessage(message any) error {
 		return api.AsError(err, api.CodeInvalidArgument)
 	}
 	return nil
+}
+
+// receiveUnlessCanceled is receiveMessage for a call whose credentials can be revoked, which cancels ctx, while it waits for its message.
+func (r *receiver) receiveUnlessCanceled(ctx context.Context, message any) error {
+	err := r.receiveMessage(message)
+	if err == nil && ctx.Err() != nil {
+		return api.Errorf(api.CodeUnavailable, "the call was canceled or its credentials have changed")
+	}
+	return err
 }
 
 // retainBytes replaces the independentMessages that have been received by byteCount bytes.

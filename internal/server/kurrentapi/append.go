@@ -40,8 +40,20 @@ func (s streamsServer) Append(call streams.Streams_AppendServer) error {
 	case api.CodeWrongExpectedVersion:
 		return call.SendAndClose(toConflict(request.ExpectedVersion, findCurrentVersion(err)))
 	default:
-		return convertError(call, err)
+		return convertError(call, s.redirectDiskFull(call.Context(), err))
 	}
+}
+
+// redirectDiskFull turns the disk_full of a follower into unavailable, after which clients select a
+// node again. A full leader hands its role over, unless no majority has space and no node would help.
+func (s streamsServer) redirectDiskFull(ctx context.Context, err error) error {
+	if api.CodeOf(err) != api.CodeDiskFull {
+		return err
+	}
+	if node, statusErr := s.backend.BriefStatus(ctx); statusErr != nil || node.State == api.StateLeader {
+		return err
+	}
+	return api.Errorf(api.CodeUnavailable, "%v", err)
 }
 
 func (s streamsServer) receiveAppend(call streams.Streams_AppendServer) (request api.StreamAppend, err error) {

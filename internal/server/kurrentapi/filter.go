@@ -9,6 +9,7 @@ import (
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/streams"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
@@ -29,8 +30,8 @@ type eventFilter struct {
 	checkpointInterval api.Cursor
 }
 
-// parseFilter accepts nil options.
-func parseFilter(options *streams.ReadReq_Options_FilterOptions, names namespace) (filter eventFilter, err error) {
+// parseFilter accepts nil options. It adds the memory of a regular expression to reservation.
+func parseFilter(options *streams.ReadReq_Options_FilterOptions, names namespace, reservation *budget.Reservation) (filter eventFilter, err error) {
 	if options == nil {
 		return filter, nil
 	}
@@ -45,7 +46,7 @@ func parseFilter(options *streams.ReadReq_Options_FilterOptions, names namespace
 	case len(pattern) > maxPatternBytes || len(filter.prefixes) > maxPrefixCount:
 		return filter, api.Errorf(api.CodeInvalidArgument, "a filter is limited to %d prefixes or a regular expression of %d bytes", maxPrefixCount, maxPatternBytes)
 	case pattern != "":
-		filter.matchPattern, err = compilePattern(pattern)
+		filter.matchPattern, err = compilePattern(pattern, reservation)
 	}
 	return filter, err
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
@@ -24,7 +25,9 @@ type allReader struct {
 }
 
 func (r *readCall) serveAll() error {
-	filter, err := parseFilter(r.options.GetFilter(), r.names)
+	reservation := budget.ClientFrom(r.ctx).NewReservation(budget.Call)
+	defer reservation.Release()
+	filter, err := parseFilter(r.options.GetFilter(), r.names, reservation)
 	if err != nil {
 		return err
 	}
