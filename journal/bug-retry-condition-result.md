@@ -9,7 +9,7 @@ version, so the writer could skip events that it had not read.
 
 **Fix.** The result is the stream's version at the position of the original events, from the index or from the batch being applied.
 
-**Test.** `TestRetryReportsTheVersionsThatItsConditionsChecked`, at every batch boundary. The reference model of `TestMachineMatchesModel`
-had the same mistake and now checks the rule.
+**Test.** `TestRetryReportsTheVersionsThatItsConditionsChecked`, at every batch boundary. The reference models of `TestMachineMatchesModel`
+and of the simulation had the same mistake and now check the rule.
 
 **Cost.** One index lookup for each condition of a duplicate, on the proposing node.

@@ -112,9 +112,9 @@ func (h *history) evaluateAppend(appends []api.StreamAppend) outcome {
 }
 
 func (h *history) evaluateRetry(appends []api.StreamAppend) (retry outcome) {
+	var originalEnd api.Position
 	for _, part := range appends {
-		last := h.findLastVersion(part.Stream)
-		result := api.AppendResult{Stream: part.Stream, FirstVersion: last, LastVersion: last, Duplicate: true}
+		result := api.AppendResult{Stream: part.Stream, Duplicate: true}
 		for index, sent := range part.Events {
 			result.Position = h.positionsByID[[2]string{part.Stream, sent.ID}]
 			if result.Position == 0 {
@@ -126,7 +126,14 @@ func (h *history) evaluateRetry(appends []api.StreamAppend) (retry outcome) {
 			}
 			result.FirstVersion, result.LastVersion = stored.Version-api.Version(index), stored.Version
 		}
-		retry.results = append(retry.results, result)
+		retry.results, originalEnd = append(retry.results, result), max(originalEnd, result.Position)
+	}
+	for index, part := range appends {
+		if len(part.Events) == 0 {
+			// A condition reports the version that the original append checked.
+			earlierCount, _ := slices.BinarySearch(h.streams[part.Stream], originalEnd)
+			retry.results[index].FirstVersion, retry.results[index].LastVersion = api.Version(earlierCount-1), api.Version(earlierCount-1)
+		}
 	}
 	return retry
 }
