@@ -276,6 +276,11 @@ func (r *modelRun) compareReplay(t *rapid.T) {
 		require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
 		request.History = api.CurrentHistory
 	}
+	if request.After > head+1 && request.Backward && request.Stale {
+		_, err := r.node.View().ReadEvents(request)
+		require.Equal(t, api.CodeUnavailable, api.CodeOf(err))
+		request.Stale = false
+	}
 	var last api.EventPage
 	actual := machinetest.Replay(t, func(request api.ReadEventsRequest) (page api.EventPage, err error) {
 		last, err = r.node.View().ReadEvents(request)

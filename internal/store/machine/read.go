@@ -7,6 +7,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
@@ -114,6 +115,13 @@ func (v *View) ReadStreamWithin(request api.ReadStreamRequest, maxBytes int) (_ 
 	if !isAnswered {
 		page, err = v.readStreamPage(request, maxBytes)
 	}
+	// Without a history, From need not follow a page, and any version past the end starts at the last one.
+	if err == nil && request.Backward && history.IsSpecific(request.History) && findRequiredVersion(&request) > page.LastVersion {
+		if realm, _ := api.SplitStream(request.Stream); request.Stale || realm != v.machine.realm {
+			return api.StreamPage{LastVersion: api.NoStream}, api.Errorf(api.CodeUnavailable,
+				"this node does not have version %d of stream %q yet, at which the backward read continues", request.ResolveFrom(), request.Stream)
+		}
+	}
 	if err == nil && page.LastVersion == api.NoStream && (!request.Wait || request.Backward) {
 		err = api.Errorf(api.CodeNotFound, "stream %q has no events", request.Stream)
 	}
@@ -205,6 +213,15 @@ func newWindow(request *api.ReadEventsRequest, head api.Cursor) window {
 		return window{last: head}
 	}
 	return window{last: min(head, request.After-1)}
+}
+
+// checkBackwardStart refuses a backward request that starts beyond head, which lags
+// behind that of another node. A page from head would skip the events in between.
+func checkBackwardStart(request *api.ReadEventsRequest, head api.Cursor) error {
+	if request.Backward && head+1 < request.After && request.After < minEndCursor {
+		return api.Errorf(api.CodeUnavailable, "this node lacks %d events before the cursor at which the backward replay continues; omit the cursor to start at its head", request.After-head-1)
+	}
+	return nil
 }
 
 func (w window) isEmpty() bool { return w.after == w.last }

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"container/heap"
 	"errors"
 	"slices"
@@ -54,7 +55,7 @@ func (r *mergedReplay) mergeEvents(maxBytes int) (api.EventPage, error) {
 	if request.Stale {
 		var err error
 		head, err = r.view.findReadableHead(m.order, &request.Filter)
-		if err != nil {
+		if err := cmp.Or(err, checkBackwardStart(request, head)); err != nil {
 			return api.EventPage{}, err
 		}
 	}

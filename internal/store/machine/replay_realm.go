@@ -211,6 +211,11 @@ func (r *realmReplay) readEvents(maxBytes int) (api.EventPage, error) {
 	if request.Stale {
 		head = r.found.readable
 	}
+	if request.Stale || r.found.name != r.view.machine.realm && history.IsSpecific(request.History) {
+		if err := checkBackwardStart(request, api.Cursor(head)); err != nil {
+			return api.EventPage{}, err
+		}
+	}
 	remaining := newWindow(request, api.Cursor(head))
 	page := api.EventPage{Cursor: remaining.findExitCursor(request.Backward), End: true}
 	if remaining.isEmpty() || !request.Filter.SelectsRealm(r.found.realm) {
