@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 )
 
 // wildcards are the special characters of path.Match. No realm name has one.
@@ -55,6 +56,17 @@ func (f *Filter) ResolveFor(realm string) Filter {
 // IsZero reports whether f matches every event.
 func (f *Filter) IsZero() bool {
 	return f.StreamPrefix == "" && len(f.Origins) == 0 && len(f.Types) == 0 && f.Since.IsZero() && f.Until.IsZero()
+}
+
+// EndsBeforeEveryEvent reports whether Until precedes 1970, and so every commit time.
+func (f *Filter) EndsBeforeEveryEvent() bool { return !f.Until.IsZero() && f.Until.Unix() < 0 }
+
+// NormalizeTimeBound returns the Since or Until for an explicit bound. That can be the zero time, which would mean no bound.
+func NormalizeTimeBound(bound time.Time) time.Time {
+	if bound.IsZero() {
+		return bound.Add(time.Microsecond)
+	}
+	return bound
 }
 
 // Matches reports whether event satisfies f, which must be a result of ResolveFor for the realm of event.

@@ -42,7 +42,7 @@ func ReplayEvents(ctx context.Context, store Store, request ReadEventsRequest) i
 	return flattenPages(ReplayPages(ctx, store, request), func(page EventPage) []Event { return page.Events })
 }
 
-// ReplayPages yields consecutive pages, which may be empty. It ends at the head
+// ReplayPages yields consecutive pages, which may be empty. It ends at the head as of its first page,
 // or with the first error; with request.Wait it behaves like SubscribeEvents.
 // Each page continues the Token of the previous one.
 func ReplayPages(ctx context.Context, store Store, request ReadEventsRequest) iter.Seq2[EventPage, error] {
@@ -59,7 +59,10 @@ func ReplayPages(ctx context.Context, store Store, request ReadEventsRequest) it
 	if streamer, ok := store.(PageStreamer); ok {
 		reader.stream = streamer.StreamEvents
 	}
-	return reader.readPages(ctx, request)
+	if request.Wait || request.Backward {
+		return reader.readPages(ctx, request)
+	}
+	return stopAtInitialHead(ctx, store, request, reader.readPages(ctx, request))
 }
 
 // Advance moves the request past page and reports whether another page can follow.
@@ -81,8 +84,8 @@ func ReadStreamEvents(ctx context.Context, store Store, request ReadStreamReques
 	return flattenPages(ReadStreamPages(ctx, store, request), func(page StreamPage) []Event { return page.Events })
 }
 
-// ReadStreamPages yields consecutive pages of a stream. It ends at the stream's
-// end or with the first error; with request.Wait it behaves like SubscribeStream.
+// ReadStreamPages yields consecutive pages of a stream. It ends at the LastVersion
+// of its first page, or with the first error; with request.Wait it behaves like SubscribeStream.
 // Each page requires the History of the previous one.
 func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest) iter.Seq2[StreamPage, error] {
 	reader := pageReader[ReadStreamRequest, StreamPage]{
@@ -105,7 +108,10 @@ func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest
 	if streamer, ok := store.(PageStreamer); ok {
 		reader.stream = streamer.StreamVersions
 	}
-	return reader.readPages(ctx, request)
+	if request.Wait || request.Backward {
+		return reader.readPages(ctx, request)
+	}
+	return stopAtInitialVersion(reader.readPages(ctx, request))
 }
 
 // Advance moves the request past page and reports whether another page can follow.

@@ -75,7 +75,7 @@ func fromTimeBound(microseconds *int64) time.Time {
 	if microseconds == nil {
 		return time.Time{}
 	}
-	return time.UnixMicro(*microseconds).UTC()
+	return api.NormalizeTimeBound(time.UnixMicro(*microseconds).UTC())
 }
 
 // EncodeStreamPage returns page as a StreamPage in wire format.

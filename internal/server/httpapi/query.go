@@ -99,11 +99,14 @@ func (q *query) takeStale() bool { return q.takeSwitch("consistency", "lineariza
 
 func (q *query) takeTime(name string) time.Time {
 	text := q.takeText(name)
+	if text == "" {
+		return time.Time{}
+	}
 	parsed, err := time.Parse(time.RFC3339, text)
-	if text != "" && err != nil {
+	if err != nil {
 		q.fail("%s %.80q must be an RFC 3339 time such as 2027-01-08T09:00:00Z, with a plus sign escaped as %%2B", name, text)
 	}
-	return parsed
+	return api.NormalizeTimeBound(parsed)
 }
 
 // defaultReadTimeout bounds a read that waits, unless the request has a timeout parameter.

@@ -109,6 +109,9 @@ func (s *laggingStore) ReadEvents(_ context.Context, request api.ReadEventsReque
 	if !request.Stale {
 		end, s.linearizableReadCount = 100_000, s.linearizableReadCount+1
 	}
+	if request.Filter.EndsBeforeEveryEvent() {
+		return api.EventPage{Cursor: end, End: true}, nil
+	}
 	cursor := min(request.After+api.Cursor(request.Limit), end)
 	return api.EventPage{Events: make([]api.Event, cursor-request.After), Cursor: cursor, End: cursor == end}, nil
 }
@@ -120,7 +123,7 @@ func TestReplayNeedsAMajorityOnlyAtItsStartAndEnd(t *testing.T) {
 		eventCount += len(page.Events)
 	}
 	require.Equal(t, 100_000, eventCount)
-	require.Equal(t, 2, store.linearizableReadCount)
+	require.Equal(t, 3, store.linearizableReadCount, "the first page, the head, and the first page that a stale read lacks")
 }
 
 // liveStore has a new event every 10 ms, until it loses its majority at cutAt.

@@ -61,6 +61,10 @@ type subscription struct {
 }
 
 func (s *subscription) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (page api.EventPage, err error) {
+	if !request.Wait && request.Filter.EndsBeforeEveryEvent() {
+		// It asks for the head, which a stale read could underestimate.
+		return s.Store.ReadEvents(ctx, request)
+	}
 	skipsMajority := s.isInHistory && !request.Stale && !request.Backward
 	request.Stale, request.Wait = request.Stale || skipsMajority, request.Wait && !skipsMajority
 	request.Limit = s.selectLimit(request.Limit)
