@@ -79,6 +79,9 @@ func (c shapeChecker) checkMapping(node *yaml.Node, expected reflect.Type, subje
 		if err != nil {
 			return err
 		}
+		if pair[0].Tag == "!!null" {
+			return fmt.Errorf("line %d: %s has the null key %.100q; quote or remove it", pair[0].Line, subject, pair[0].Value)
+		}
 		if expected.Kind() == reflect.Map && pair[1].Tag == "!!null" && pair[1].Value != "" {
 			return fmt.Errorf("line %d: %s has the null value %.100q; quote or remove it", pair[1].Line, subject, pair[1].Value)
 		}

@@ -2,6 +2,7 @@
 package yamlfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -14,12 +15,14 @@ import (
 // Read decodes the file at path into target, as Decode does. An empty file and
 // a second document with content are errors.
 func Read(path string, target any) error {
-	file, err := os.Open(path)
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	decoder := yaml.NewDecoder(file)
+	if err := CheckProperties(content); err != nil {
+		return LocateError(path, err)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	var first yaml.Node
 	if err = decoder.Decode(&first); err == nil {
 		err = Decode(first.Content[0], target)

@@ -40,7 +40,7 @@ func Parse(name string, content []byte) ([]api.Job, error) {
 
 func parseDocuments(content []byte) (specs []*jobspec.Spec, err error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	for err == nil {
+	for err = yamlfile.CheckProperties(content); err == nil; {
 		var root yaml.Node
 		err = decoder.Decode(&root)
 		if err == nil {
