@@ -49,6 +49,8 @@ func (q *query) checkNewRequest(kind model.Kind, name string) error {
 		return err
 	case job == nil && kind != model.KindTaint:
 		return q.confirmMissingJob(name)
+	case kind != model.KindTaint:
+		return job.CheckUniqueMatch(name)
 	}
 	return nil
 }

@@ -30,6 +30,15 @@ func DescribeMissingJob(name string) string {
 	return FormatMessage("no job matches partition %q; see `realmlog job list`", name)
 }
 
+// CheckUniqueMatch refuses a partition for which the variables of the job's pattern have no unique values.
+func (j *Job) CheckUniqueMatch(name string) error {
+	_, path := api.SplitStream(name)
+	if err := j.Spec.Pattern.CheckUniqueMatch(path); err != nil {
+		return api.Errorf(api.CodeInvalidArgument, "job %q: %v", j.Info.Name, err)
+	}
+	return nil
+}
+
 // HeadReader is Reader.ReadPartition, or a cache of it.
 type HeadReader func(name string) (PartitionHead, error)
 
@@ -43,6 +52,10 @@ func (jobs JobSet) Resolve(readHead HeadReader, name string, discoveredInputs []
 	resolution.Job, resolution.Parameters = jobs.FindJob(name)
 	if resolution.Job == nil {
 		resolution.Failure = DescribeMissingJob(name)
+		return resolution, nil
+	}
+	if err := resolution.Job.CheckUniqueMatch(name); err != nil {
+		resolution.Failure = FormatMessage("%s", api.AsError(err, api.CodeInternal).Message)
 		return resolution, nil
 	}
 	if resolution.Head.IsSealed {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"fmt"
 	"path"
 	"path/filepath"
 	"strings"
@@ -103,4 +104,27 @@ func FuzzRangeAndPattern(f *testing.F) {
 			require.True(t, pattern.Overlaps(pattern))
 		}
 	})
+}
+
+func TestSegmentWithSeveralVariablesIsSplitAtItsDateOrRefused(t *testing.T) {
+	for _, test := range [][3]string{
+		{"{zone}-{day}", "north-2025-06-02", "map[day:2025-06-02 zone:north]"},
+		{"{zone}-{day}", "north-east-2025-06-02", "map[day:2025-06-02 zone:north-east]"},
+		{"{day}-{zone}", "2025-06-02-north-east", "map[day:2025-06-02 zone:north-east]"},
+		{"{year}-{month}-{day}", "2025-06-02", "map[day:02 month:06 year:2025]"},
+		{"{crop}-{zone}", "basil-north", "map[crop:basil zone:north]"},
+		{"{crop}-{zone}", "basil-north-east", ""},
+		{"{zone}-{day}", "north-06-02", ""},
+	} {
+		pattern, err := ParsePattern(test[0])
+		require.NoError(t, err)
+		values, matches := pattern.Match(test[1])
+		require.True(t, matches)
+		if err := pattern.CheckUniqueMatch(test[1]); test[2] == "" {
+			require.ErrorContains(t, err, "is ambiguous")
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, test[2], fmt.Sprint(values))
+		}
+	}
 }
