@@ -20,6 +20,9 @@ const maxPendingBatches = 6
 
 // serveArrow answers with the replay up to the head, or with its first selection.Limit events, as one Arrow IPC stream.
 func (h *handler) serveArrow(writer http.ResponseWriter, request *http.Request, parameters *query, selection api.ReadEventsRequest) error {
+	if err := requireChunkedEncoding(request); err != nil {
+		return err
+	}
 	maxEvents := selection.Limit
 	selection.Limit = min(maxEvents, api.MaxPageEvents)
 	if _, err := callRead(request.Context(), parameters, (&replaySubscription{selection}).probeStart, api.Store(h.backend)); err != nil {

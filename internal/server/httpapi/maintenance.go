@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -36,7 +37,7 @@ func serveBackup(maintenance api.Maintenance) handlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		parameters := parseQuery(request)
 		selection := api.BackupRequest{Realm: parameters.takeText("realm"), Stale: parameters.takeStale(), After: api.Position(parameters.takeNumber("after", 0))}
-		if err := parameters.finish(); err != nil {
+		if err := cmp.Or(parameters.finish(), requireChunkedEncoding(request)); err != nil {
 			return err
 		}
 		output := &backupWriter{writer: writer}
@@ -47,6 +48,14 @@ func serveBackup(maintenance api.Maintenance) handlerFunc {
 		}
 		return err
 	}
+}
+
+// requireChunkedEncoding refuses a download without a length over HTTP/1.0, where a broken connection looks like the end of the body.
+func requireChunkedEncoding(request *http.Request) error {
+	if request.ProtoAtLeast(1, 1) {
+		return nil
+	}
+	return api.Errorf(api.CodeInvalidArgument, "this download needs HTTP/1.1, because %s cannot report a truncated body; in nginx, set `proxy_http_version 1.1`", request.Proto)
 }
 
 type backupWriter struct {
