@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // maxSuggestionDistance is the edit distance within which a subcommand is suggested for a misspelled name.
@@ -28,6 +29,26 @@ func rejectArguments(command *cobra.Command, arguments []string) error {
 		return newUsageError(command, "unknown command %q (did you mean %s?)", arguments[0], strings.Join(names, " or "))
 	}
 	return newUsageError(command, "unknown command %q", arguments[0])
+}
+
+// rejectRepeatedFlags refuses different values for a flag that is not a list, of which the parser
+// would keep only the last. It leaves all other errors to the execution, which needs another root.
+func rejectRepeatedFlags(root *cobra.Command, arguments []string) (refusal error) {
+	command, arguments, err := root.Find(arguments)
+	if err != nil {
+		return nil
+	}
+	values := map[string]string{}
+	command.InitDefaultHelpFlag()
+	_ = command.Flags().ParseAll(arguments, func(flag *pflag.Flag, value string) error {
+		_, isList := flag.Value.(pflag.SliceValue)
+		if previous, isRepeated := values[flag.Name]; isRepeated && !isList && previous != value {
+			refusal = newUsageError(command, "--%s takes one value, but got %.80q and %.80q", flag.Name, previous, value)
+		}
+		values[flag.Name] = value
+		return refusal
+	})
+	return refusal
 }
 
 // requireArgument accepts exactly one argument, which its error calls description.

@@ -99,7 +99,7 @@ func (p *eventPrinter) finish(err error) error {
 	if p.progress != nil {
 		p.progress.clear()
 	}
-	if p.mirror != nil && !isJSONOutput(p.command) {
+	if p.mirror != nil {
 		fmt.Fprintf(p.command.ErrOrStderr(), "mirror of %s: position %d of %d, last contact %s\n",
 			p.mirror.Realm, p.mirror.Position, p.mirror.SourcePosition, formatLastContact(p.mirror.LastContact))
 	}

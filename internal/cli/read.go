@@ -31,6 +31,9 @@ func newReadCommand() *cobra.Command {
 					if err == nil {
 						_, err = printer.printPage(page.Events, page.Mirror)
 					}
+					if api.CodeOf(err) == api.CodeNotFound {
+						printer.mirror = findMirror(ctx, store, extractRealm(request.Stream))
+					}
 					if err != nil || printer.hasReachedLimit() {
 						return printer.finish(err)
 					}
@@ -42,4 +45,15 @@ func newReadCommand() *cobra.Command {
 	printer.addFlags(command)
 	command.Flags().Int64Var(&from, "from", 0, "first version (default: 0, or the last with --backward)")
 	return command
+}
+
+// findMirror returns the status of the mirror of realm, or nil if there is none or the user may not see it.
+func findMirror(ctx context.Context, store api.Store, realm string) *api.MirrorStatus {
+	status, _ := store.Status(ctx)
+	for _, mirror := range status.Mirrors {
+		if mirror.Realm == realm {
+			return &mirror
+		}
+	}
+	return nil
 }

@@ -92,7 +92,7 @@ func newTimeParser(target *time.Time) func(string) error {
 	return func(text string) error {
 		for _, layout := range []string{time.RFC3339, time.DateOnly} {
 			if instant, err := time.Parse(layout, text); err == nil {
-				*target = instant
+				*target = api.NormalizeTimeBound(instant)
 				return nil
 			}
 		}

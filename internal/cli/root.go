@@ -17,7 +17,11 @@ func Main() int {
 	ctx, stopNotifying := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stopNotifying()
 	context.AfterFunc(ctx, stopNotifying)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	err := rejectRepeatedFlags(newRootCommand(), os.Args[1:])
+	if err == nil {
+		err = newRootCommand().ExecuteContext(ctx)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "realmlog:", err)
 		return 1
 	}
