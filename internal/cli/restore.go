@@ -200,6 +200,10 @@ func (r *restoration) runMirrorRestore(ctx context.Context, source api.Maintenan
 	if err := requireConfirmation(r.command, "fence the mirror and restore "+describeRestore(planned)); err != nil {
 		return planned, err
 	}
+	// Another restore may have started during the confirmation, and this fence would end its history.
+	if _, err := r.target.CheckRestoreTarget(ctx); err != nil {
+		return planned, err
+	}
 	fence, err := source.FenceMirror(ctx, api.FenceRequest{Realm: planned.Realm})
 	if err == nil {
 		fence, err = r.copyMirror(ctx, source, selection, api.RestoreRequest{IncarnationID: fence.ID})

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/format"
 )
 
@@ -16,11 +17,12 @@ func (s *Store) Init(ctx context.Context) error {
 	return s.runBootstrap(ctx, func(format.Version) error { return s.consensus.Bootstrap(ctx, nil) })
 }
 
-// runBootstrap calls bootstrap if no member holds events, and no other bootstrap is in progress on this node.
+// runBootstrap calls bootstrap if no member holds events, and no other bootstrap is in progress. One that its
+// caller has abandoned may still commit, and its manifest names the events that a further restore would overwrite.
 // It passes the highest format version that all members support.
 func (s *Store) runBootstrap(ctx context.Context, bootstrap func(format.Version) error) error {
 	if !s.bootstrapMutex.TryLock() {
-		return api.Errorf(api.CodeUnavailable, "node %s is already running an init or a restore", s.config.Node)
+		return newBootstrappingError(s.config.Node)
 	}
 	defer s.bootstrapMutex.Unlock()
 	version, err := s.probeInitialMembers(ctx)
@@ -30,12 +32,19 @@ func (s *Store) runBootstrap(ctx context.Context, bootstrap func(format.Version)
 	return bootstrap(version)
 }
 
+func newBootstrappingError(node string) error {
+	return api.Errorf(api.CodeUnavailable, "node %s is already running an init or a restore", node)
+}
+
 // probeInitialMembers returns the highest format version that all members support, or an error
 // if one holds events. That protects the events of nodes that have lost only their Raft
 // state. Consensus sees such nodes as empty, and a new realm would overwrite their logs.
 func (s *Store) probeInitialMembers(ctx context.Context) (format.Version, error) {
-	if s.consensus.Status().RealmID != "" {
+	// This node is examined first: until its own request has ended, the coordinator may start an attempt at any time.
+	if status := s.consensus.Status(); status.Bootstrapped {
 		return 0, api.Errorf(api.CodeFailedPrecondition, "realm %q is already founded", s.config.Realm)
+	} else if status.IsBootstrapping {
+		return 0, newBootstrappingError(s.config.Node)
 	}
 	request := probeRequest{logName: s.config.Realm, position: math.MaxUint64}
 	version := format.Newest
@@ -54,6 +63,12 @@ func (s *Store) probeInitialMembers(ctx context.Context) (format.Version, error)
 			return 0, api.Errorf(api.CodeFailedPrecondition, "realm %q is already founded: node %s holds %d of its events; to start anew, stop the node and move its data directory away",
 				s.config.Realm, member.Name, response.mark.Position)
 		}
+		if response.isBootstrapped {
+			return 0, api.Errorf(api.CodeFailedPrecondition, "realm %q is already founded: the data directory of node %s is not empty", s.config.Realm, member.Name)
+		}
+		if response.isBootstrapping {
+			return 0, newBootstrappingError(member.Name)
+		}
 		version = min(version, response.format)
 	}
 	return version, nil
@@ -61,18 +76,23 @@ func (s *Store) probeInitialMembers(ctx context.Context) (format.Version, error)
 
 // unstageOnceBootstrapped removes stagedMarker when the realm is bootstrapped, by whichever node.
 func (s *Store) unstageOnceBootstrapped(ctx context.Context) error {
-	for changed := s.consensus.Changed(); s.consensus.Status().RealmID == ""; changed = s.consensus.Changed() {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-	if !s.isStaged() {
+	if !s.waitForConsensus(ctx, func(status consensus.Status) bool { return status.Bootstrapped }) || !s.isStaged() {
 		return nil
 	}
 	s.wasStaged.Store(true)
 	return s.removeMarker(stagedMarker)
+}
+
+// waitForConsensus returns true once condition holds, or false if ctx ends first.
+func (s *Store) waitForConsensus(ctx context.Context, condition func(consensus.Status) bool) bool {
+	for changed := s.consensus.Changed(); !condition(s.consensus.Status()); changed = s.consensus.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // isStaged is false if stagedMarker is unreadable, so that the logs are not overwritten.

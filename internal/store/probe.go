@@ -33,6 +33,9 @@ type probeResponse struct {
 	isConfirmed bool
 	// isStaged is true if the node's logs are the remains of an unfinished restore.
 	isStaged bool
+	// isBootstrapping and isBootstrapped are those of consensus.Status; the former is also true while the node stages a backup.
+	// A node of format.V1 sends neither.
+	isBootstrapping, isBootstrapped bool
 	// format is the highest version that both nodes support. The handshake tells it, not the message.
 	format format.Version
 }
@@ -46,11 +49,19 @@ func decodeProbeRequest(reader *bincodec.Reader) probeRequest {
 }
 
 func (r probeResponse) encode() []byte {
-	return bincodec.AppendBool(bincodec.AppendBool(event.AppendMark(nil, r.mark), r.isConfirmed), r.isStaged)
+	buffer := bincodec.AppendBool(bincodec.AppendBool(event.AppendMark(nil, r.mark), r.isConfirmed), r.isStaged)
+	if r.format < format.V2 {
+		return buffer
+	}
+	return bincodec.AppendBool(bincodec.AppendBool(buffer, r.isBootstrapping), r.isBootstrapped)
 }
 
 func decodeProbeResponse(reader *bincodec.Reader) probeResponse {
-	return probeResponse{mark: event.ReadMark(reader), isConfirmed: reader.Bool(), isStaged: reader.Bool()}
+	response := probeResponse{mark: event.ReadMark(reader), isConfirmed: reader.Bool(), isStaged: reader.Bool()}
+	if reader.Len() > 0 {
+		response.isBootstrapping, response.isBootstrapped = reader.Bool(), reader.Bool()
+	}
+	return response
 }
 
 func frameProbeMessage(payload []byte) []byte {
@@ -78,6 +89,7 @@ func (s *Store) serveProbe(_ context.Context, conn *transport.Conn) {
 		return
 	}
 	if response, err := s.answerProbe(request); err == nil {
+		response.format = conn.Format
 		_, _ = conn.Write(frameProbeMessage(response.encode()))
 	}
 }
@@ -85,6 +97,7 @@ func (s *Store) serveProbe(_ context.Context, conn *transport.Conn) {
 func (s *Store) answerProbe(request probeRequest) (probeResponse, error) {
 	status := s.consensus.Status()
 	response := probeResponse{isConfirmed: status.Confirmed && !status.Damaged, isStaged: s.isStaged(), format: format.Newest}
+	response.isBootstrapping, response.isBootstrapped = status.IsBootstrapping || s.isRestoring.Load(), status.Bootstrapped
 	log, err := s.machine.FindLog(request.logName)
 	if err == nil {
 		response.mark, err = log.MarkAt(min(request.position, log.End()))

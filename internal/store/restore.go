@@ -7,12 +7,14 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/google/uuid"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/consensus"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
@@ -52,6 +54,8 @@ func (s *Store) Restore(ctx context.Context, request api.RestoreRequest, input i
 }
 
 func (s *Store) restoreBackup(ctx context.Context, source restoreSource, request api.RestoreRequest, search CopySearchFunc) (api.Incarnation, error) {
+	s.isRestoring.Store(true)
+	defer s.isRestoring.Store(false)
 	staging, err := s.stageBackup(source)
 	if err != nil {
 		return api.Incarnation{}, err
@@ -74,6 +78,27 @@ func (s *Store) restoreBackup(ctx context.Context, source restoreSource, request
 		return incarnation, api.AsError(err, api.CodeOutcomeUnknown)
 	}
 	return incarnation, nil
+}
+
+// installRestoredMirrors precedes each install of manifest. A node does not vote during an install, so a restored realm gets its
+// first leader only once a majority holds every mirror and archive. The other nodes then copy them like any lagging node.
+func (s *Store) installRestoredMirrors(ctx context.Context, manifest []byte) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if !s.consensus.Status().AwaitsFirstLeader {
+		return nil
+	}
+	watcher.Go(func() {
+		defer cancel()
+		s.waitForConsensus(ctx, func(status consensus.Status) bool { return !status.AwaitsFirstLeader })
+	})
+	err := s.retryWhileBlocked(ctx, 0, func() error { return s.machine.InstallMirrors(ctx, manifest) })
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 func classifyStagingError(err error) error {

@@ -78,7 +78,10 @@ func (r retryingMachine) Checkpoint() (manifest []byte, retryingSync func() erro
 }
 
 func (r retryingMachine) Install(ctx context.Context, manifest []byte) error {
-	err := r.store.retryWhileBlocked(ctx, 0, func() error { return r.Machine.Install(ctx, manifest) })
+	err := r.store.installRestoredMirrors(ctx, manifest)
+	if err == nil {
+		err = r.store.retryWhileBlocked(ctx, 0, func() error { return r.Machine.Install(ctx, manifest) })
+	}
 	if err != nil && ctx.Err() != nil {
 		return ctx.Err()
 	}

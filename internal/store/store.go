@@ -86,6 +86,8 @@ type Store struct {
 
 	discarded        discarded.Directory
 	discardedAppends atomic.Uint64
+	// isRestoring is true from the start of staging to the end of that Restore.
+	isRestoring atomic.Bool
 	// wasStaged means that this process has removed stagedMarker.
 	wasStaged atomic.Bool
 

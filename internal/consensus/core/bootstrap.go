@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kolvana/realmlog/api"
@@ -47,6 +48,15 @@ func (c *Core) isEmpty() bool { return !c.hasRealm() && c.state.Damage == 0 }
 
 func (c *Core) hasDecidedBootstrap() bool {
 	return c.state.Prepared != nil && c.state.BootstrapRequest == c.state.Prepared.RequestID
+}
+
+func (c *Core) isBootstrapping() bool {
+	isBootstrap := func(pending *request) bool { return pending.Operation == wire.OperationBootstrap }
+	return !c.hasRealm() && (c.bootstrap.isActive() || c.hasDecidedBootstrap() || slices.ContainsFunc(c.requests, isBootstrap))
+}
+
+func (c *Core) awaitsFirstLeader() bool {
+	return c.log.lastIndex() == bootstrapEntryIndex && c.leader == raft.None
 }
 
 func (c *Core) selectCoordinator() string { return c.buildConfiguredMembership().Members[0].Name }

@@ -49,6 +49,7 @@ func (c *Core) Status() Status {
 	if c.hasRealm() {
 		status.FormatVersion = c.formatVersion()
 	}
+	status.IsBootstrapping, status.AwaitsFirstLeader = c.isBootstrapping(), c.awaitsFirstLeader()
 	if c.recovery.phase == phaseRegistered {
 		status.BootEpoch = c.recovery.epoch
 	}

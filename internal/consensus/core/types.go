@@ -46,6 +46,10 @@ type Status struct {
 	RealmID string
 	// Bootstrapped is true if RealmID is set.
 	Bootstrapped bool
+	// IsBootstrapping is true while a bootstrap that this node has requested or coordinates may still commit.
+	IsBootstrapping bool
+	// AwaitsFirstLeader is true from the bootstrap until this node knows that the realm has had a leader.
+	AwaitsFirstLeader bool
 	// FormatVersion is the newest committed format version of the realm; 0 unless Bootstrapped.
 	FormatVersion format.Version
 	// Confirmed is true once the node has applied an entry that it proposed in this boot.

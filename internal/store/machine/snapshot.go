@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -141,6 +142,49 @@ func (m *Machine) Install(ctx context.Context, encoded []byte) error {
 	m.needsInstall = false
 	m.replaceState(manifest.state)
 	return nil
+}
+
+// InstallMirrors durably fetches the mirrors and archives of the manifest of a restore, which puts them on all nodes.
+// It must precede Install, so that a node whose own log reaches the manifest after a restart also holds them.
+func (m *Machine) InstallMirrors(ctx context.Context, encoded []byte) error {
+	manifest, err := m.decodeOwnManifest(encoded)
+	if err != nil {
+		return err
+	}
+	m.endStaging()
+	for index := range manifest.state.histories {
+		if err := m.installMirror(ctx, &manifest.state.histories[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Machine) installMirror(ctx context.Context, history *History) error {
+	log, err := m.OpenHistory(history)
+	if err != nil {
+		return err
+	}
+	start := cmp.Or(history.Deleted.Floor, history.Placement.Released())
+	truncate := func(keep api.Position) error {
+		return m.withMirror(history, func(local *mirror) error {
+			if err := m.truncateLog(local, keep); err != nil || log.End() >= start.Position {
+				return err
+			}
+			return log.SkipTo(start)
+		})
+	}
+	// An abandoned restore of another source may have skipped events after start.
+	if absent := log.ListAbsent(); log.End() < start.Position || len(absent) > 0 && absent[len(absent)-1].Last > start.Position {
+		err = truncate(0)
+	}
+	if err == nil {
+		err = m.fillLog(ctx, history.LogName(), log, 0, history.Watermark, truncate)
+	}
+	if err == nil {
+		_, err = log.Sync()
+	}
+	return err
 }
 
 // installLog calls restart after each truncation.

@@ -171,6 +171,11 @@ func (r *realm) restoreBackup(file backupFile, readers []*machinetest.Reader) {
 		first.Step(func(c *core.Core) { c.Bootstrap(manifest) })
 		return first.Status().Bootstrapped
 	})
+	r.waitUntil("the restored realm has a leader", func() bool { return r.FindLeader() != nil })
+	lacksMirror := func(node *simulation.Node) bool {
+		return r.servers[node].View().Position() == 0 || r.servers[node].View().CheckMirrorsCaughtUp() != nil
+	}
+	require.Greater(f.t, 2*len(slices.DeleteFunc(slices.Clone(r.Nodes), lacksMirror)), len(r.Nodes), "watermark durability: the holders of the restored mirrors")
 	r.repairNodes()
 	f.counts["restore/"+r.name]++
 }

@@ -149,6 +149,11 @@ func (s *server) Install(ctx context.Context, manifest []byte) error {
 		return simulation.ErrWouldBlock
 	}
 	defer setUntil(&s.realm.isCutOff)()
+	if s.node.Status().AwaitsFirstLeader {
+		if err := s.InstallMirrors(ctx, manifest); err != nil {
+			return s.convertBlocked(err)
+		}
+	}
 	err := s.Machine.Install(ctx, manifest)
 	if err == nil {
 		s.counts["installed_snapshots"]++
