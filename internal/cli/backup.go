@@ -130,9 +130,10 @@ func checkBackup(command *cobra.Command, progressVerb string, input io.Reader) (
 		return backupSummary{}, err
 	}
 	manifest := header.Manifest
+	position, commitTime := header.End()
 	return backupSummary{
 		DeletedPosition: manifest.Floors()[0].Position,
-		Realm:           manifest.Realm, Position: manifest.OwnMark.Position, Time: manifest.CommitTime(),
+		Realm:           manifest.Realm, Position: position, Time: commitTime,
 		MirrorCount: manifest.MirrorCount(), ByteCount: reader.byteCount,
 	}, nil
 }

@@ -192,6 +192,13 @@ func (n *Node) Status() Status {
 	return n.core.Status()
 }
 
+// ListUnappliedEntries is core.Core.ListUnappliedEntries.
+func (n *Node) ListUnappliedEntries() []Entry {
+	n.lockForRequest(n.mutex.Lock)
+	defer n.mutex.Unlock()
+	return n.core.ListUnappliedEntries()
+}
+
 // Changed returns a channel that is closed at the next change of Status, other than of its indexes and latencies.
 func (n *Node) Changed() <-chan struct{} { return n.changed.Changed() }
 

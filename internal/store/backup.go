@@ -20,26 +20,25 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 	if request.After > 0 && request.Realm == "" {
 		return api.Errorf(api.CodeInvalidArgument, "after %d needs a realm", request.After)
 	}
-	var manifest machine.Manifest
+	header := backup.Header{IsFull: request.Realm == ""}
 	var logs []*eventlog.Log
 	plan := func(view *machine.View) (err error) {
-		manifest, logs, err = view.PlanBackup(request)
+		header.Manifest, logs, err = view.PlanBackup(request)
 		return err
 	}
 	var err error
-	if request.Stale && request.Realm == s.config.Realm {
-		// Even a damaged node may have the last copy of the log.
-		err = s.waitForReplay(ctx)
-		if err == nil {
-			err = plan(s.machine.View())
-		}
+	if request.Stale {
+		header.Uncommitted, err = s.planSalvage(ctx, request, func(view *machine.View) (api.Position, error) {
+			err := plan(view)
+			return header.Manifest.OwnMark.Position, err
+		})
 	} else {
-		err = s.readOnce(ctx, request.Stale, plan)
+		err = s.readOnce(ctx, false, plan)
 	}
 	if err != nil {
 		return s.convertError(ctx, err)
 	}
-	header := backup.Header{Manifest: manifest, After: min(request.After, manifest.OwnMark.Position-1), IsFull: request.Realm == ""}
+	header.After = min(request.After, header.Manifest.OwnMark.Position-1)
 	return s.convertError(ctx, backup.Write(output, header, func(logIndex int, buffer []byte, positions eventlog.Range) (chunk []byte, last api.Position, err error) {
 		err = s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() (err error) {
 			chunk, last, err = logs[logIndex].Export(buffer, positions, backupChunkBytes)
@@ -47,6 +46,28 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 		})
 		return chunk, last, cmp.Or(err, ctx.Err())
 	}))
+}
+
+// planSalvage calls plan, which returns the end of the first log, also on a damaged node: that may have the last copy of any
+// log. It returns backup.Header.Uncommitted, because a node without a leader cannot learn which of its entries were acknowledged.
+func (s *Store) planSalvage(ctx context.Context, request api.BackupRequest, plan func(*machine.View) (api.Position, error)) (uncommitted []api.Event, err error) {
+	if err := s.waitForReplay(ctx); err != nil {
+		return nil, err
+	}
+	view := s.machine.View()
+	if view.Position() == 0 && request.Realm != s.config.Realm {
+		return nil, api.Errorf(api.CodeUnavailable, "node %s has no Raft state, which lists the mirrors; `--stale --realm %s` backs up what it has of the own log", s.config.Node, s.config.Realm)
+	}
+	entries := s.consensus.ListUnappliedEntries()
+	hasUncommitted := (request.Realm == "" || request.Realm == s.config.Realm) && s.consensus.Status().Leader == "" && s.machine.View() == view
+	err = s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() error {
+		end, err := plan(view)
+		if err == nil && hasUncommitted {
+			uncommitted, err = view.ListUncommittedEvents(end, entries)
+		}
+		return err
+	})
+	return uncommitted, err
 }
 
 // waitForReplay waits until a restarted node has applied the committed entries of

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
@@ -34,10 +35,9 @@ func newCopySearch(header backup.Header, request api.RestoreRequest, sink transf
 func planRestore(ctx context.Context, header backup.Header, request api.RestoreRequest, search CopySearchFunc) (api.Incarnation, error) {
 	copies, err := search(ctx, newCopySearch(header, request, nil))
 	planned := api.Incarnation{Realm: header.Manifest.Realm, Copies: copies}
-	if index := slices.IndexFunc(copies, func(found api.LogCopy) bool { return found.State == api.CopyUsed }); index >= 0 {
-		planned.ParentPosition = copies[index].Position
-	} else {
-		planned.ParentPosition, planned.ParentTime = header.Manifest.OwnMark.Position, header.Manifest.CommitTime()
+	planned.ParentPosition, planned.ParentTime = header.End()
+	if index := slices.IndexFunc(copies, func(found api.LogCopy) bool { return found.State == api.CopyUsed }); index >= 0 && copies[index].Position > planned.ParentPosition {
+		planned.ParentPosition, planned.ParentTime = copies[index].Position, time.Time{}
 	}
 	return planned, err
 }

@@ -65,6 +65,9 @@ func (s *Store) restoreBackup(ctx context.Context, source restoreSource, request
 		copies, err = search(ctx, newCopySearch(source.Header, request, sink))
 		return cmp.Or(err, checkCopiesAvailable(s.config.Realm, copies))
 	})
+	if err == nil {
+		err = staging.AddUncommittedEvents(source.Uncommitted)
+	}
 	if err != nil {
 		return api.Incarnation{}, err
 	}

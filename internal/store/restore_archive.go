@@ -61,7 +61,9 @@ func (s *Store) preferArchive(file restoreSource) (restoreSource, error) {
 		return file, api.Errorf(api.CodeUnavailable, "cannot read the archive, which may have later events; repeat the restore, or pass --ignore-copies '*': %v", err)
 	case len(later) > 0:
 		point, err := machine.ChooseRestorePoint(later, api.CurrentHistory)
-		return newPointSource(point), err
+		source := newPointSource(point)
+		source.Uncommitted = file.Uncommitted
+		return source, err
 	case !file.IsFull && slices.ContainsFunc(points, func(point machine.RestorePoint) bool { return point.MirrorCount() > 0 }):
 		return file, api.Errorf(api.CodeFailedPrecondition, "the archive has mirrors, and this source has none; use --from-archive, or pass --ignore-copies '*'")
 	}

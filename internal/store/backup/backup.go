@@ -1,6 +1,6 @@
 // Package backup reads and writes backup files.
 //
-// A file is the magic line, a length-prefixed header, and then the blocks of
+// A file is the magic line, a length-prefixed header, a frame for each uncommitted event, and then the blocks of
 // each log of the header's manifest in turn, as the event log exports them. The
 // manifest has the final chain hash of each log, so no trailer is needed to
 // detect a truncated or altered file.
@@ -37,6 +37,8 @@ type Header struct {
 	After api.Position
 	// IsFull is false for the backup of one log, and in format version 1, which ends before this field.
 	IsFull bool
+	// Uncommitted is machine.View.ListUncommittedEvents after Manifest.OwnMark. Only a salvage has any.
+	Uncommitted []api.Event
 }
 
 // listStarts returns what precedes the blocks of each log. The first hash is unknown if After exceeds that floor.
@@ -54,9 +56,12 @@ type ExportFunc func(logIndex int, buffer []byte, positions eventlog.Range) ([]b
 // Write writes the backup that header describes.
 func Write(output io.Writer, header Header, export ExportFunc) error {
 	payload := bincodec.AppendBytes(binary.AppendUvarint(nil, uint64(header.After)), header.Manifest.Encode())
-	payload = bincodec.AppendBool(payload, header.IsFull)
-	buffer := bincodec.AppendBytes([]byte(magic), bincodec.EncodeEnvelope(formatVersion, payload))
+	payload = binary.AppendUvarint(bincodec.AppendBool(payload, header.IsFull), uint64(len(header.Uncommitted)))
+	buffer := appendFrame([]byte(magic), payload)
 	_, err := output.Write(buffer)
+	if err == nil {
+		err = writeUncommitted(output, header.Uncommitted)
+	}
 	starts := header.listStarts()
 	for logIndex, mark := range header.Manifest.Marks() {
 		written := starts[logIndex].Position
@@ -68,6 +73,10 @@ func Write(output io.Writer, header Header, export ExportFunc) error {
 		}
 	}
 	return err
+}
+
+func appendFrame(buffer, payload []byte) []byte {
+	return bincodec.AppendBytes(buffer, bincodec.EncodeEnvelope(formatVersion, payload))
 }
 
 // Reader reads one backup.
@@ -102,25 +111,36 @@ func (r *Reader) readHeader() error {
 		return fmt.Errorf("%w: it starts with %q, so `realmlog backup` did not write it", ErrInvalid, prefix)
 	}
 	_, _ = r.input.Discard(len(magic))
-	frame, err := bincodec.ReadFrame(r.input, nil, maxHeaderBytes)
+	reader, err := r.readFrame()
 	if err != nil {
 		return err
 	}
-	payload, err := bincodec.DecodeEnvelope(frame, formatVersion)
-	if err != nil {
-		return err
-	}
-	reader := bincodec.NewReader(payload)
 	r.After = api.Position(reader.Uvarint())
 	r.Manifest, err = machine.DecodeManifest(reader.Bytes())
 	if err != nil {
 		return err
 	}
 	r.IsFull = reader.Len() > 0 && reader.Bool()
+	var uncommittedCount uint64
+	if reader.Len() > 0 {
+		uncommittedCount = reader.Uvarint()
+	}
 	if r.After >= r.Manifest.OwnMark.Position {
 		reader.Fail()
 	}
-	return reader.Finish()
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	return r.readUncommitted(uncommittedCount)
+}
+
+func (r *Reader) readFrame() (*bincodec.Reader, error) {
+	frame, err := bincodec.ReadFrame(r.input, nil, maxHeaderBytes)
+	if err != nil {
+		return nil, err
+	}
+	payload, err := bincodec.DecodeEnvelope(frame, formatVersion)
+	return bincodec.NewReader(payload), err
 }
 
 // VisitFunc receives one encoded block of the log with the given index in

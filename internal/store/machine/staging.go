@@ -110,11 +110,13 @@ func (s *Staging) ExtendOwnLog(fetch func(transfer.Sink) error) error {
 	if err := fetch(stagingSink{Sink: own, staging: s}); err != nil {
 		return err
 	}
-	return s.runStep(func() (err error) {
-		s.ownMark, err = own.BoundaryAt(own.End())
-		s.logs[0].Committed = s.ownMark.Position
-		return err
-	})
+	return s.runStep(s.adoptOwnEnd)
+}
+
+func (s *Staging) adoptOwnEnd() (err error) {
+	s.ownMark, err = s.machine.own.BoundaryAt(s.machine.own.End())
+	s.logs[0].Committed = s.ownMark.Position
+	return err
 }
 
 // stagingSink writes only until the realm is bootstrapped.

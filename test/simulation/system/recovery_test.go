@@ -123,3 +123,29 @@ func TestDamagedBlockAcrossTheWatermarkIsFetchedAgainWhileCutOff(t *testing.T) {
 	site.waitUntil("the mirror is whole", func() bool { return site.servers[holder].View().CheckMirrorsCaughtUp() == nil })
 	site.requireReplay(recoveryTimeout, f.mapEnds(site.findVisibleEnd), holder)
 }
+
+func TestAMajorityOfSalvagesHasEveryAcknowledgedAppend(t *testing.T) {
+	f, site := bootstrapSite(t, *simulation.FirstSeed, 3)
+	site.requireAppend(0)
+	appends, isAcknowledged := site.newAppend(0), false
+	site.retryAppend(appends, func(err error) { isAcknowledged = err == nil })
+	require.True(t, f.RunUntil(recoveryTimeout, func() bool { return isAcknowledged }))
+	for _, node := range site.Nodes {
+		node.CutPower()
+	}
+	completeCount := 0
+	for _, node := range site.Nodes {
+		node.Start()
+		f.RunFor(time.Second)
+		view := site.servers[node].View()
+		node.Step(func(c *core.Core) {
+			uncommitted, err := view.ListUncommittedEvents(view.Position(), c.ListUnappliedEntries())
+			require.NoError(t, err)
+			if count := len(uncommitted); count > 0 && uncommitted[count-1].ID == appends[0].Events[0].ID {
+				completeCount++
+			}
+		})
+		node.Kill()
+	}
+	require.GreaterOrEqual(t, completeCount, 2)
+}
