@@ -14,8 +14,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
-// directory is the absolute path of a store in a filesystem with hard links. It must
-// exist, so that a missing mount is an error instead of an empty store on the local disk.
+// directory is the absolute path of a store in a filesystem with hard links. It must exist.
 type directory string
 
 // CreateDirectory creates the directory that location names. It ignores any other location.

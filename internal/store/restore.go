@@ -118,7 +118,9 @@ func classifyStagingError(err error) error {
 
 // restoreSource is a backup file or a restore point.
 type restoreSource struct {
+	// Header describes the result of addEvents, which starts from the state of manifest.
 	backup.Header
+	manifest  machine.Manifest
 	addEvents func(*machine.Staging) error
 	isArchive bool
 }
@@ -128,11 +130,14 @@ func (s *Store) openBackup(request api.RestoreRequest, input io.Reader) (restore
 	if err == nil {
 		err = s.machine.CheckBackupRealm(reader.Manifest)
 	}
-	file := restoreSource{Header: reader.Header, addEvents: func(staging *machine.Staging) error { return reader.ReadBlocks(staging.AddBlock) }}
 	if err != nil || s.archive == nil || slices.Contains(request.IgnoreCopies, "*") {
-		return file, err
+		return newFileSource(reader), err
 	}
-	return s.preferArchive(file)
+	return s.preferArchive(reader)
+}
+
+func newFileSource(file *backup.Reader) restoreSource {
+	return restoreSource{Header: file.Header, manifest: file.Manifest, addEvents: func(staging *machine.Staging) error { return file.ReadBlocks(staging.AddBlock) }}
 }
 
 // openRestoreSource refuses a backup of another realm, or of a higher format version than the members have in common.
@@ -149,7 +154,7 @@ func (s *Store) openRestoreSource(request api.RestoreRequest, input io.Reader, c
 }
 
 func (s *Store) stageBackup(source restoreSource) (*machine.Staging, error) {
-	staging, err := s.machine.StartStaging(source.Manifest)
+	staging, err := s.machine.StartStaging(source.manifest)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/store/backup"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
@@ -25,9 +26,23 @@ func runDownloads(count int, download func(index int) error) error {
 
 func newPointSource(point machine.RestorePoint) restoreSource {
 	return restoreSource{
-		Header: backup.Header{Manifest: point.Manifest, IsFull: true}, isArchive: true,
+		Header: backup.Header{Manifest: point.Manifest, IsFull: true}, manifest: point.Manifest, isArchive: true,
 		addEvents: func(staging *machine.Staging) error { return staging.AddRestorePoint(point, runDownloads) },
 	}
+}
+
+// newExtendedSource returns point with the later events of file, which has only the own log.
+func newExtendedSource(point machine.RestorePoint, file *backup.Reader) restoreSource {
+	source := newPointSource(point)
+	addPoint := source.addEvents
+	source.Manifest, source.Uncommitted = point.WithOwnEnd(file.Manifest), file.Uncommitted
+	source.addEvents = func(staging *machine.Staging) error {
+		if err := addPoint(staging); err != nil {
+			return err
+		}
+		return staging.ContinueRestorePoint(func(add func(int, []byte, eventlog.Header) error) error { return file.ReadBlocks(add) })
+	}
+	return source
 }
 
 func (s *Store) openRestorePoint(history api.HistoryID) (restoreSource, error) {
@@ -42,8 +57,9 @@ func (s *Store) openRestorePoint(history api.HistoryID) (restoreSource, error) {
 	return newPointSource(point), err
 }
 
-// preferArchive returns the restore point that continues file, or else file. Sites may have deleted what only the archive has.
-func (s *Store) preferArchive(file restoreSource) (restoreSource, error) {
+// preferArchive returns the restore point that continues file, the one that a file without mirrors
+// continues, or else file. Sites may have deleted what only the archive has.
+func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 	points, err := machine.ListRestorePoints(s.archive, s.config.Realm)
 	var later []machine.RestorePoint
 	for index := 0; err == nil && index < len(points); index++ {
@@ -58,16 +74,20 @@ func (s *Store) preferArchive(file restoreSource) (restoreSource, error) {
 	}
 	switch {
 	case err != nil:
-		return file, api.Errorf(api.CodeUnavailable, "cannot read the archive, which may have later events; repeat the restore, or pass --ignore-copies '*': %v", err)
+		return restoreSource{}, api.Errorf(api.CodeUnavailable, "cannot read the archive, which may have later events; repeat the restore, or pass --ignore-copies '*': %v", err)
 	case len(later) > 0:
 		point, err := machine.ChooseRestorePoint(later, api.CurrentHistory)
 		source := newPointSource(point)
 		source.Uncommitted = file.Uncommitted
 		return source, err
 	case !file.IsFull && slices.ContainsFunc(points, func(point machine.RestorePoint) bool { return point.MirrorCount() > 0 }):
-		return file, api.Errorf(api.CodeFailedPrecondition, "the archive has mirrors, and this source has none; use --from-archive, or pass --ignore-copies '*'")
+		point, err := machine.ChooseRestorePoint(points, api.CurrentHistory)
+		if err != nil || point.OwnMark.Position >= file.Manifest.OwnMark.Position {
+			return restoreSource{}, machine.NewUnrelatedPointError()
+		}
+		return newExtendedSource(point, file), nil
 	}
-	return file, nil
+	return newFileSource(file), nil
 }
 
 // maxVerifiedSegments of each log keep the cost of Verify independent of the size of the archive.

@@ -21,6 +21,13 @@ import (
 // ErrFenced means that another Writer of the same history has committed a manifest.
 var ErrFenced = errors.New("another node has written to the archive")
 
+// newArchiveKey is the object with which an operator lets a realm upload its logs again, to a store that has lost them.
+const newArchiveKey = "new-archive"
+
+// errMissing refuses an empty mount point or the wrong bucket. Nodes would delete what they upload there, and lose it when the store returns.
+var errMissing = errors.New("the store lacks what this realm has archived; mount its filesystem or correct archive.url. " +
+	"If the archive is lost for good, create an empty object named " + newArchiveKey + " at that URL")
+
 // WriterConfig configures a Writer.
 type WriterConfig struct {
 	Reader  *Reader
@@ -50,6 +57,8 @@ type Source struct {
 // Snapshot is one committed state of a realm.
 type Snapshot struct {
 	Sources []Source
+	// WasArchived means that the realm has recorded a Point of this history.
+	WasArchived bool
 	// Age is recorded in new segments.
 	Age time.Duration
 	// EncodeState returns Point.State. The parameter logs is parallel to Sources.
@@ -84,7 +93,7 @@ func NewWriter(config WriterConfig) *Writer {
 // Archive makes snapshot the Point of the history, and returns its logs. It writes nothing if nothing has changed.
 func (w *Writer) Archive(ctx context.Context, snapshot Snapshot) (_ []Log, err error) {
 	if !w.hasEpoch {
-		err = w.startEpoch(ctx, snapshot.Sources)
+		err = w.startEpoch(ctx, snapshot)
 	}
 	for isComplete := false; !isComplete && err == nil; {
 		isComplete, err = w.uploadBatch(ctx, snapshot)
@@ -96,7 +105,7 @@ func (w *Writer) Archive(ctx context.Context, snapshot Snapshot) (_ []Log, err e
 	return w.committed.point.Logs, nil
 }
 
-func (w *Writer) startEpoch(ctx context.Context, sources []Source) error {
+func (w *Writer) startEpoch(ctx context.Context, snapshot Snapshot) error {
 	// After a failure Clean deletes this object, because no manifest refers to it.
 	if err := w.store.checkConditionalWrites(ctx, w.directory+temporaryDirectory+formatSequence(0)+".probe"); err != nil {
 		return err
@@ -105,10 +114,15 @@ func (w *Writer) startEpoch(ctx context.Context, sources []Source) error {
 	if err != nil {
 		return err
 	}
-	err = w.inheritCatalogs(ctx, &next, sources)
+	err = w.inheritCatalogs(ctx, &next, snapshot.Sources)
+	if err == nil && snapshot.WasArchived && next.sequence == 0 && len(next.logs) == 0 {
+		if _, err = w.store.read(ctx, newArchiveKey, 0); errors.Is(err, fs.ErrNotExist) {
+			return errMissing
+		}
+	}
 	for _, log := range next.logs {
 		if err == nil {
-			err = checkContinuity(log, sources)
+			err = checkContinuity(log, snapshot.Sources)
 		}
 	}
 	if err != nil {
@@ -170,12 +184,15 @@ func (w *Writer) commitManifest(ctx context.Context, next manifest) error {
 		return err
 	}
 	// The key may have been free only because a later writer had cleaned it up.
-	latest, err := w.config.Reader.findLatestManifest(ctx, w.directory)
-	if err != nil {
+	keys, err := w.store.listKeys(ctx, w.directory+manifestsDirectory, "", unlimitedKeys)
+	switch {
+	case err != nil:
 		return err
-	}
-	if latest != key {
+	case len(keys) == 0 || keys[len(keys)-1] != key:
 		return ErrFenced
+	case next.sequence > 1 && len(keys) == 1:
+		// The predecessor has vanished, so the objects that next refers to may have too.
+		return errors.Join(errMissing, w.store.delete(context.WithoutCancel(ctx), key))
 	}
 	w.committed = next
 	return nil

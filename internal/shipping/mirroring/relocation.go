@@ -10,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/log/placement"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
@@ -26,6 +27,9 @@ func (s *Set) relocateSegments(ctx context.Context) {
 	deletion := rate.Sometimes{Interval: deletionInterval}
 	for ctx.Err() == nil && s.config.ViewChanged.WaitUntil(ctx, s.hasPlacedMirrors) == nil {
 		s.forgetRemovedNodes(ctx)
+		for _, name := range replica.ListNeededDrainingNodes(s.config.LoadView(), s.store.View(), new(s.store.Consensus().Status())) {
+			s.endDraining(ctx, name)
+		}
 		relocation, hasWorked, err := relocator.CopyNextFile(time.Now(), s.config.LoadView(), new(s.store.Consensus().Status()))
 		if relocation != nil {
 			moved := relocation.Previous
@@ -57,7 +61,8 @@ func (s *Set) hasPlacedMirrors() bool {
 	return slices.ContainsFunc(s.store.View().Histories(), func(history machine.History) bool { return history.Placement.IsPlaced() })
 }
 
-// drainMember moves all segments off the member name. That continues if it outlasts voterChangeTimeout.
+// drainMember moves all segments off the member name. That continues if it
+// outlasts voterChangeTimeout, for as long as the other members can take them.
 func (s *Set) drainMember(ctx context.Context, name string) error {
 	if !s.hasPlacedMirrors() || !s.isMember(name) {
 		return nil
@@ -67,9 +72,13 @@ func (s *Set) drainMember(ctx context.Context, name string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, voterChangeTimeout)
 	defer cancel()
-	if s.config.ViewChanged.WaitUntil(ctx, func() bool { return s.store.View().CountSegments(name) == 0 }) != nil {
+	isDraining := func() bool { return slices.Contains(s.store.View().DrainingNodes(), name) }
+	if s.config.ViewChanged.WaitUntil(ctx, func() bool { return s.store.View().CountSegments(name) == 0 || !isDraining() }) != nil {
 		return api.Errorf(api.CodeFailedPrecondition, "member %q was not removed yet: other nodes are still copying %d of its segments; repeat the request later",
 			name, s.store.View().CountSegments(name))
+	}
+	if s.store.View().CountSegments(name) > 0 {
+		return api.Errorf(api.CodeFailedPrecondition, "member %q was not removed: %d other members must be running to take its segments; check `realmlog status`", name, placement.CopyCount)
 	}
 	return nil
 }

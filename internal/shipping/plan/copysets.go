@@ -180,16 +180,21 @@ func (r *copysetRound) rankMembers(realm RealmState) {
 	slices.SortFunc(r.ring, func(a, b *candidate) int { return cmp.Compare(a.name, b.name) })
 }
 
+// IsUsable reports whether node, whose highest known boot epoch is bootEpoch, can store a segment.
+func (v *View) IsUsable(node string, bootEpoch uint64) bool {
+	report := v.FindReport(node)
+	return report != nil && report.HasQuorum && !report.IsFull && report.BootEpoch >= bootEpoch
+}
+
 func (r *copysetRound) rankHealth(node string, bootEpoch uint64) nodeRank {
-	report := r.view.FindReport(node)
-	isUsable := report != nil && report.HasQuorum && !report.IsFull && report.BootEpoch >= bootEpoch
+	isUsable := r.view.IsUsable(node, bootEpoch)
 	if isUsable || r.usableAt[node].IsZero() {
 		r.usableAt[node] = r.now
 	}
 	switch {
 	case !isUsable:
 		return rankUnusable
-	case !report.Eligible || !r.slowAt[node].IsZero():
+	case !r.view.FindReport(node).Eligible || !r.slowAt[node].IsZero():
 		return rankSlow
 	}
 	return rankPreferred

@@ -7,6 +7,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/placement"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
@@ -48,4 +49,16 @@ func (p *Placer) ChooseChanges(now time.Time, view *plan.View, state *machine.Vi
 		changes = append(changes, machine.CopysetChange{Origin: origin.Realm, Generation: origin.Generation, Epoch: origin.Placement.Epoch, Nodes: choice.Nodes})
 	}
 	return changes
+}
+
+// ListNeededDrainingNodes returns, on the leader, the usable members whose draining must end, because the others are too few for a copyset.
+// No placed mirror could advance otherwise, and no segment could move.
+func ListNeededDrainingNodes(view *plan.View, state *machine.View, status *core.Status) []string {
+	isUnusable := func(name string) bool { return !view.IsUsable(name, status.Epochs[name]) }
+	others := excludeDraining(status.Members, state)
+	if status.State != api.StateLeader || len(others) <= placement.CopyCount ||
+		len(slices.DeleteFunc(others, func(member api.Member) bool { return isUnusable(member.Name) })) >= placement.CopyCount {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(state.DrainingNodes()), isUnusable)
 }

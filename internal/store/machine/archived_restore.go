@@ -138,3 +138,35 @@ func (s *Staging) downloadLog(point RestorePoint, target Log, start, end event.M
 	}
 	return checkReaches(target.Name, log, end)
 }
+
+// WithOwnEnd returns m with the end of the own log in later.
+func (m Manifest) WithOwnEnd(later Manifest) Manifest {
+	m.OwnMark, m.state.ownEnd, m.state.commitTime = later.OwnMark, later.state.ownEnd, later.state.commitTime
+	return m
+}
+
+// NewUnrelatedPointError refuses a backup without mirrors that neither precedes nor continues the restore point.
+func NewUnrelatedPointError() error {
+	return api.Errorf(api.CodeFailedPrecondition, "the archive has mirrors, and this source has none and does not continue its restore point; use --from-archive, or pass --ignore-copies '*'")
+}
+
+// ContinueRestorePoint follows AddRestorePoint. The function readBlocks passes it the blocks of a longer copy of the own log.
+func (s *Staging) ContinueRestorePoint(readBlocks func(add func(logIndex int, raw []byte, header eventlog.Header) error) error) error {
+	own, pointEnd := s.machine.own, s.ownMark
+	err := readBlocks(func(logIndex int, raw []byte, header eventlog.Header) error {
+		if header.End.Position <= pointEnd.Position {
+			return nil
+		}
+		if header.Previous.Position <= pointEnd.Position && !own.Contains(header.Previous) {
+			return NewUnrelatedPointError()
+		}
+		return s.AddBlock(logIndex, raw, header)
+	})
+	if err != nil {
+		return err
+	}
+	if !own.Contains(pointEnd) {
+		return NewUnrelatedPointError()
+	}
+	return s.runStep(s.adoptOwnEnd)
+}

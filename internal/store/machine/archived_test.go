@@ -13,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/log/transfer"
+	"github.com/kolvana/realmlog/internal/objectstore"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
@@ -134,4 +135,36 @@ func TestRestoredRealmReadsItsLocalEventsWhileTheArchiveIsUnreachable(t *testing
 	require.Equal(t, recent[1:], r.Replay(api.ReadEventsRequest{After: recent[0].Cursor, History: api.CurrentHistory}))
 	r.objects.Intercept = nil
 	require.Equal(t, expected, r.Replay(api.ReadEventsRequest{}))
+}
+
+func TestNothingIsArchivedToAStoreThatLacksTheArchive(t *testing.T) {
+	r := newArchivedRealm(t)
+	history, err := r.View().ReadOwnHistory()
+	require.NoError(t, err)
+	mounted, store := r.objects, &struct{ objectstore.Store }{r.objects}
+	writer := archive.NewWriter(archive.WriterConfig{
+		Reader: archive.NewReader(t.Context(), archive.ReaderConfig{Store: store, CacheBytes: 1 << 20}), Realm: "hq", History: history, SegmentBytes: 1, Concurrency: 1,
+		RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: func(context.Context, int) error { return nil },
+	})
+	mirrorAndUpload := func(eventCount api.Position) error {
+		r.Mirror(r.site, r.ReadablePosition("site")+eventCount)
+		command, err := r.View().UploadToArchive(t.Context(), writer, 0)
+		if err == nil {
+			r.Commit(command)
+		}
+		return err
+	}
+	require.NoError(t, mirrorAndUpload(600))
+
+	// The first upload continues the writer's epoch, and the second starts a new one.
+	store.Store = new(objectstoretest.Memory)
+	require.ErrorContains(t, mirrorAndUpload(1), "lacks what this realm has archived")
+	require.ErrorContains(t, mirrorAndUpload(600), "lacks what this realm has archived")
+	store.Store = mounted
+	require.NoError(t, mirrorAndUpload(600))
+
+	store.Store = new(objectstoretest.Memory)
+	require.NoError(t, store.Create(t.Context(), "new-archive", nil))
+	require.Error(t, mirrorAndUpload(1))
+	require.NoError(t, mirrorAndUpload(600))
 }

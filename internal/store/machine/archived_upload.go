@@ -23,6 +23,10 @@ func (v *View) UploadToArchive(ctx context.Context, writer *archive.Writer, age 
 	if err != nil {
 		return nil, err
 	}
+	history, err := v.ReadOwnHistory()
+	if err != nil {
+		return nil, err
+	}
 	uploaded := uploadedState{age: age, logs: archived, merged: summary}
 	addCatalogs := func(logs []archive.Log) []ArchivedLog {
 		for index := range archived {
@@ -32,6 +36,7 @@ func (v *View) UploadToArchive(ctx context.Context, writer *archive.Writer, age 
 	}
 	logs, err := writer.Archive(ctx, archive.Snapshot{
 		Sources: sources, Age: age, IsStateChanged: v.hasOperatorChanges,
+		WasArchived: v.ArchivedLog(v.machine.realm).Lineage.HistoryID() == history,
 		EncodeState: func(logs []archive.Log) []byte {
 			addCatalogs(logs)
 			manifest.state.archive.uploadedState = uploaded

@@ -83,6 +83,9 @@ func (s *server) startRelocator() {
 	relocator := &replica.Relocator{RelocationPlanner: plan.RelocationPlanner{LostNodeTimeout: 3 * time.Second, MinImbalanceEvents: 40}, Machine: s.Machine}
 	var isCopying, isDeleting bool
 	s.repeat(maintenanceInterval, func() {
+		for _, name := range replica.ListNeededDrainingNodes(s.shipper.view, s.View(), new(s.node.Status())) {
+			s.proposeCommand(machine.EncodeDraining(name, false), ignoreAnswer)
+		}
 		if !isCopying && !isDeleting && s.HasSurplus() {
 			isDeleting = true
 			s.deleteSurplus(func() { isDeleting = false })
@@ -257,6 +260,24 @@ func TestPlacedMirrorsOnStorageNodesSurviveADrainAndTwoLosses(t *testing.T) {
 			r.requireReplay(recoveryTimeout, f.mapEnds(r.findVisibleEnd), node)
 		}
 	})
+}
+
+func TestPlacedMirrorsAdvanceWithADrainedMemberAndTwoFailures(t *testing.T) {
+	f := newFleet(t, *simulation.FirstSeed)
+	r := f.addPlacedRealms(5)
+	f.bootstrapRealms()
+	f.startInEachRealm(func(r *realm) func() { return f.Repeat(100*time.Millisecond, r.sendRequest) })
+	drained := r.Nodes[0]
+	s := r.servers[drained]
+	r.waitUntil("every mirror is placed", func() bool {
+		return len(s.Origins()) > 0 && !slices.ContainsFunc(s.Origins(), func(origin machine.Origin) bool { return !origin.Placement.IsPlaced() })
+	})
+	s.proposeCommand(machine.EncodeDraining(drained.Name, true), ignoreAnswer)
+	r.waitUntil("a node is drained", func() bool { return len(s.View().DrainingNodes()) > 0 && s.View().CountSegments(drained.Name) == 0 })
+
+	simulation.CutPower(r.Nodes[3:]...)
+	f.RunFor(5 * time.Second)
+	r.requireReplay(recoveryTimeout, f.mapEnds(r.findCommittedEnd), drained)
 }
 
 func TestPlacedRunsReachEveryMechanism(t *testing.T) {

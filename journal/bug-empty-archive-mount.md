@@ -1,0 +1,17 @@
+# Headquarters archived into an empty mount point
+
+**Found by** an independent model tester.
+
+**Symptom.** The archive's filesystem was unmounted for a while. Uploads went to the empty directory without an error, and headquarters and a
+site deleted those events. After the mount returned, no node and no archive had them.
+
+**Cause.** A missing object counted as proof that it was never written. A running writer committed the next manifest although its predecessor
+was gone, and a new writer started over in an empty store.
+
+**Fix.** A manifest is deleted again if the listing lacks its predecessor. A history whose Raft state records an upload refuses a store with
+neither a manifest nor a catalog of it. An empty store cannot tell a lost archive from an absent one, so the operator does, with an object `new-archive`.
+A restore starts a new history, which may use a new store.
+
+**Test.** `TestNothingIsArchivedToAStoreThatLacksTheArchive`.
+
+**Cost.** Uploads to a replaced bucket need that object. The first upload of a history still cannot detect a missing mount.

@@ -1,0 +1,14 @@
+# A salvage of headquarters could not be combined with its archive
+
+**Found by** an independent model tester.
+
+**Symptom.** A salvaged own log was newer than the last restore point, and `restore` refused it. `--from-archive` lost the later events.
+`--ignore-copies '*'` lost the mirrors and every deleted event.
+
+**Cause.** The restore used the archive only if that contained the file.
+
+**Fix.** A longer file without mirrors is staged on top of the restore point. The restore is refused unless its chain passes through the end of that point.
+
+**Test.** `TestBackupOfTheOwnLogContinuesTheRestorePoint`.
+
+**Cost.** None measured.
