@@ -84,6 +84,9 @@ type Summary struct {
 	hasFingerprints bool
 }
 
+// LastPosition returns the position of the event that Head describes.
+func (s Summary) LastPosition() api.Position { return s.lastPosition }
+
 func (s Summary) encode() []byte {
 	buffer := bincodec.AppendBool(appendNumbers(nil, uint64(s.Version), uint64(s.lastPosition)), s.Sealed)
 	if s.Sealed {

@@ -112,8 +112,11 @@ func (l *Log) checkAnchorExists(stream string, floor api.Position) error {
 	return err
 }
 
-// findKeptHead returns the head at limit, which is below the floor, if the kept events tell it.
+// findKeptHead returns the head at limit, which is below the floor, if the summary or the kept events tell it.
 func findKeptHead(deleted *checkpoint.Checkpoint, stream string, last Head, limit api.Position) (_ Head, isUnknown bool, err error) {
+	if summary, err := deleted.FindSummary(stream); err != nil || summary.Head == last && summary.LastPosition() <= limit {
+		return last, false, err
+	}
 	laterCount := sort.Search(int(last.Version+1), func(offset int) bool {
 		kept, found, findErr := deleted.FindEvent(stream, last.Version-api.Version(offset))
 		isUnknown, err = isUnknown || !found, cmp.Or(err, findErr)
