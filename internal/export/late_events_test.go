@@ -76,3 +76,20 @@ func listCursors(events []api.Event) (cursors []api.Cursor) {
 	}
 	return cursors
 }
+
+func TestLateEventOfAStreamReadGetsItsCursorInTheMergedOrder(t *testing.T) {
+	hq := newOrigin(t, machine.Config{})
+	site := hq.newReceiver(siteConfig, "id")
+	for _, prefixes := range [][]string{{"hq/public"}, {"hq/public", "hq/late"}} {
+		hq.electLeader(prefixes...)
+		for range 3 {
+			hq.commitAppends(hq.newAppend("hq/late"))
+		}
+		site.catchUp()
+	}
+	page, err := site.View().ReadStream(api.ReadStreamRequest{Stream: "hq/late"})
+	require.NoError(t, err)
+	require.Len(t, page.Events, 6)
+	require.NoError(t, site.View().AssignCursors("hq", page.Events))
+	require.Equal(t, listCursors(site.Replay(api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: "hq/late"}})), listCursors(page.Events))
+}

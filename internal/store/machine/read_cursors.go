@@ -16,13 +16,38 @@ func (v *View) AssignCursors(name string, events []api.Event) error {
 	}
 	order := v.newOrder()
 	for eventIndex := range events {
-		index, err := v.findMergedIndex(order, name, events[eventIndex].Position)
+		position, err := v.findStoredPosition(name, &events[eventIndex])
+		if err != nil {
+			return err
+		}
+		index, err := v.findMergedIndex(order, name, position)
 		if err != nil {
 			return err
 		}
 		events[eventIndex].Cursor = cursors.current().encodeIndex(index)
 	}
 	return nil
+}
+
+// findStoredPosition returns where the log name has the event read. A filtered copy has an event that was sent late after its Position.
+// An event without a Stream is the result of an append.
+func (v *View) findStoredPosition(name string, read *api.Event) (api.Position, error) {
+	if name == v.machine.realm || read.Stream == "" {
+		return read.Position, nil
+	}
+	found, err := v.openSource(name)
+	if err != nil {
+		return 0, err
+	}
+	if coverage, err := v.readCoverage(&found); coverage == nil || err != nil {
+		return read.Position, err
+	}
+	request := api.ReadStreamRequest{Stream: replaceRealm(read.Stream, found.name, found.realm), From: &read.Version, Limit: 1}
+	page, err := found.log.ReadStream(request, found.readable)
+	if len(page.Events) == 0 {
+		return read.Position, err
+	}
+	return page.Events[0].Position, err
 }
 
 func (v *View) findMergedIndex(order *mergelog.Order, name string, position api.Position) (api.Cursor, error) {
