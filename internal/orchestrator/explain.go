@@ -30,6 +30,8 @@ type diagnosis struct {
 	// deferredFailure and needsStaleCheck are those of the partition's target.
 	deferredFailure *model.DeferredFailure
 	needsStaleCheck bool
+	// awaitsRun is true if the target has a want that needs a further run.
+	awaitsRun bool
 }
 
 func (q *query) diagnosePartition(name string) (result diagnosis, err error) {
@@ -50,8 +52,8 @@ func (q *query) diagnosePartition(name string) (result diagnosis, err error) {
 	err = q.withState(partition.Realm(name), func(state *model.State) {
 		jobs, definedJobs = state.ActiveJobs(), state.DefinedJobs()
 		if target := state.Targets[name]; target != nil {
-			discoveredInputs, result.retryAt, result.deferredFailure = target.DiscoveredInputs, target.RetryAt, target.DeferredFailure
-			result.needsStaleCheck = state.NeedsStaleCheck(target)
+			discoveredInputs, result.retryAt, result.deferredFailure = state.ListDiscoveredInputs(target), target.RetryAt, target.DeferredFailure
+			result.needsStaleCheck, result.awaitsRun = state.NeedsStaleCheck(target), target.DeferredFailure == nil
 		}
 		if run := state.FindRevokedRun(name); run != nil {
 			result.revokedWait = fmt.Sprintf("run %s has ended, but its job may still be running; the next run starts once worker %s confirms its exit or the lease of %s elapses",
@@ -61,9 +63,22 @@ func (q *query) diagnosePartition(name string) (result diagnosis, err error) {
 	if err != nil {
 		return result, err
 	}
-	result.Resolution, err = jobs.Resolve(q.readCachedHead, name, discoveredInputs, definedJobs, q.matchRealms)
+	readHead, matchRealms := q.readCachedHead, q.matchRealms
+	if owner := partition.Realm(name); owner != q.config.Realm {
+		readHead, matchRealms = q.readInputOfOtherRealm, func(pattern string) ([]string, error) { return q.reader.MatchDeclaredRealms(owner, pattern) }
+	}
+	result.Resolution, err = jobs.Resolve(readHead, name, discoveredInputs, definedJobs, matchRealms)
 	q.cost += (len(result.Inputs) + len(result.Missing)) / inputsPerRead
 	return result, err
+}
+
+// readInputOfOtherRealm returns a missing partition if its realm is not mirrored here, because the realm that reads it has other mirrors.
+func (q *query) readInputOfOtherRealm(name string) (model.PartitionHead, error) {
+	head, err := q.readCachedHead(name)
+	if api.CodeOf(err) == api.CodeUnknownRealm {
+		return model.PartitionHead{State: api.PartitionMissing}, nil
+	}
+	return head, err
 }
 
 func (q *query) matchRealms(pattern string) ([]string, error) {
@@ -152,7 +167,11 @@ func (q *query) addLastContact(message, name string) (string, error) {
 
 func (e *explanation) explainPartition(name string, depth int) error {
 	diagnosis, err := e.diagnosePartition(name)
-	if err != nil {
+	if api.CodeOf(err) == api.CodeUnknownRealm {
+		message := fmt.Sprintf("its state is unknown, because realm %s does not mirror realm %s; run `realmlog want why` in the realm that reads it", e.config.Realm, partition.Realm(name))
+		e.blockers, e.visited[name] = append(e.blockers, api.Blocker{Kind: api.BlockerScheduler, Partition: name, Depth: depth, Message: message}), true
+		return nil
+	} else if err != nil {
 		return err
 	}
 	blocker := api.Blocker{Partition: name, Depth: depth}

@@ -86,7 +86,8 @@ func (q *query) addOwnerProgress(want *api.Want) error {
 func (q *query) addProgress(want *api.Want, position api.Position) error {
 	diagnosis, err := q.diagnosePartition(want.Partition)
 	switch head := diagnosis.Head; {
-	case head.State == api.PartitionBuilding || head.State == api.PartitionBuilt && head.Position > position:
+	case head.State == api.PartitionBuilding || (head.State == api.PartitionBuilt || head.EndsWants && !diagnosis.awaitsRun) && head.Position > position:
+		// The want's outcome is recorded after the end of its last run.
 		want.State, want.RunID = api.WantRunning, head.RunID
 	case len(diagnosis.Missing) > 0:
 		want.State = api.WantWaiting

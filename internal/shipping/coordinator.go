@@ -39,6 +39,7 @@ type coordinator struct {
 	publishedReport                   []byte
 	publishedPacing                   plan.PacingReport
 	publishedContacts                 []plan.Contact
+	publishedLinks                    []plan.LinkReport
 }
 
 func newCoordinator(s *Shipper) *coordinator {
@@ -145,7 +146,9 @@ func (c *coordinator) publishReport(now time.Time, view *plan.View, withContacts
 	due := !bytes.Equal(urgentFields, c.publishedReport) || !now.Before(notify.NextTick(c.publishedAt, plan.ReportInterval))
 	due = due || local.Pacing != c.publishedPacing && view.HasBackgroundWork()
 	c.publishedReport = urgentFields
-	if withContacts {
+	// A new link's contact precedes its events, so that no node takes a mirror that is catching up for a complete one.
+	if withContacts || !slices.EqualFunc(local.Links, c.publishedLinks, haveEqualLinkStates) {
+		c.publishedLinks = local.Links
 		gossip.Contacts = c.status.listContacts()
 		contacts := slices.Concat(gossip.Contacts.Origins, gossip.Contacts.Links)
 		due = due || len(local.Links) > 0 && !haveEqualPositions(contacts, c.publishedContacts)
@@ -170,4 +173,8 @@ func (c *coordinator) dialUplinks(ctx context.Context, now time.Time, view *plan
 		}
 	}
 	return next
+}
+
+func haveEqualLinkStates(first, second plan.LinkReport) bool {
+	return first.LinkID == second.LinkID && first.Open == second.Open && first.Unverified == second.Unverified
 }

@@ -12,6 +12,7 @@ var openWantStates = []string{string(api.WantPending), string(api.WantWaiting), 
 var statesByLastType = map[string][]string{
 	"WantCreated":         openWantStates,
 	"WantCancelRequested": openWantStates,
+	"WantDeadlinePassed":  openWantStates,
 	"WantSatisfied":       {string(api.WantSatisfied)},
 	"WantFailed":          {string(api.WantFailed)},
 	"WantCanceled":        {string(api.WantCanceled)},

@@ -152,6 +152,7 @@ func (s *Store) ListStreams(_ context.Context, request api.ListStreamsRequest) (
 func (s *Store) Status(context.Context) (api.Status, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.status.Position = s.machine.Load().View().Position()
 	return s.status, nil
 }
 

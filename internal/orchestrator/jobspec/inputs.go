@@ -119,5 +119,5 @@ func (s *Spec) DeclaresRemoteInput(name string) bool {
 
 // NeedsFormatV2 reports whether a node of format version 1 would misread the definition.
 func (s *Spec) NeedsFormatV2() bool {
-	return s.HasV2Keys() || slices.ContainsFunc(s.Inputs, partition.HasOffset) || slices.ContainsFunc(s.Inputs, hasRealmPattern)
+	return s.HasV2Keys() || s.needsBoundSamples || slices.ContainsFunc(s.Inputs, partition.HasOffset) || slices.ContainsFunc(s.Inputs, hasRealmPattern)
 }

@@ -28,6 +28,8 @@ type Spec struct {
 	// Ticks is nil if the job has no schedule.
 	Ticks   *Ticks
 	Sources []*Source
+	// needsBoundSamples is true if a template is valid only for the values of samples.go.
+	needsBoundSamples bool
 	// remoteInputs is compiled at its first use.
 	remoteInputs     []remoteInput
 	remoteInputsOnce sync.Once

@@ -32,6 +32,9 @@ type Source struct {
 	// pathTemplate is the explicit or default Partition. It is empty without a TimeField.
 	pathTemplate, timeZone string
 	location               *time.Location
+	// schedulePattern is the job's pattern if pathTemplate is the schedule's, whose names do not have the values of a stream.
+	schedulePattern *partition.Pattern
+	jobPartition    string
 }
 
 func (v *validator) compileSources(spec *Spec) {
@@ -80,8 +83,8 @@ func (s *Source) compilePathTemplate(spec *Spec) error {
 		s.pathTemplate = s.Partition
 	case len(unbound) == 0:
 		s.pathTemplate = spec.Partition
-	case len(s.variables) == 0 && spec.Ticks != nil:
-		s.pathTemplate = spec.Schedule.Partition
+	case spec.Ticks != nil:
+		s.pathTemplate, s.schedulePattern, s.jobPartition = spec.Schedule.Partition, spec.Pattern, spec.Partition
 	case len(unbound) == 1 && timeTemplates[unbound[0]] != "" && !slices.ContainsFunc(s.variables, func(name string) bool { return timeTemplates[name] != "" }):
 		s.pathTemplate = strings.Replace(spec.Partition, "{"+unbound[0]+"}", timeTemplates[unbound[0]], 1)
 	default:
@@ -155,7 +158,19 @@ func (s *Source) ExpandPartitions(realm string, values map[string]string, eventT
 	}
 	formatter := Ticks{definition: api.Schedule{Partition: template, TimeZone: s.timeZone}, location: s.location}
 	names, err := partition.ParseRange(partition.WithZone(realm+"/"+formatter.formatPath(eventTime), s.timeZone), maxTickPartitions)
-	return slices.Collect(names.All()), err
+	if s.schedulePattern == nil || len(values) == 0 {
+		return slices.Collect(names.All()), err
+	}
+	var replaced []string
+	for name := range names.All() {
+		if merged, matches := s.schedulePattern.Match(strings.TrimPrefix(name, realm+"/")); matches {
+			maps.Copy(merged, values)
+			path, _ := partition.Substitute(s.jobPartition, merged) // merged has every variable of the pattern.
+			replaced = append(replaced, realm+"/"+path)
+		}
+	}
+	slices.Sort(replaced)
+	return slices.Compact(replaced), err
 }
 
 // NewFilter returns the filter for the events that the partition of realm with values is built from.

@@ -83,3 +83,28 @@ func TestRemoteInputMatchesOnlyThePartitionsOfItsTemplate(t *testing.T) {
 		require.False(t, spec.DeclaresRemoteInput(test.other), test)
 	}
 }
+
+func TestSourceWithAVariableUsesTheTimeFormatOfTheSchedule(t *testing.T) {
+	spec, err := compileJSON(t, `"partition": "rollup/{zone}/{hour}", "sources": [{"stream_prefix": "sensor/{zone}/", "time_field": "at"}],
+		"schedule": {"cron": "@hourly", "time_zone": "Europe/Amsterdam", "partition": "rollup/{north,south}/%Y-%m-%dT%H%z"}`)
+	require.NoError(t, err)
+	names, err := spec.Sources[0].ExpandPartitions("site", map[string]string{"zone": "east"}, time.Date(2025, 6, 2, 7, 30, 0, 0, time.UTC))
+	require.NoError(t, err)
+	require.Equal(t, []string{"site/rollup/east/2025-06-02T09+0200"}, names)
+}
+
+func TestRangeWithAVariableAndAConstantBoundIsValid(t *testing.T) {
+	for _, keys := range []string{
+		`"inputs": ["a/{2031-03-01..{hour}}"]`, `"inputs": ["a/{{hour}..2026-12-31}"]`, `"inputs": ["a/{2031-03-01..{hour-1}}"]`,
+		`"inputs": ["a/{2031-03-01T00..{hour}T23}"]`, `"inputs": ["a/{500..{hour}}"]`,
+		`"schedule": {"cron": "@daily", "partition": "rollup/{2031-03-01..%Y-%m-%d}", "offset": "-24h"}`,
+		`"schedule": {"cron": "@daily", "partition": "rollup/{%Y-%m-%d..2026-12-31}"}`,
+		`"schedule": {"cron": "@hourly", "partition": "rollup/{06..%H}"}`,
+	} {
+		spec, err := compileJSON(t, keys)
+		require.NoError(t, err, keys)
+		require.True(t, spec.NeedsFormatV2(), "a node of format version 1 would skip %s", keys)
+	}
+	_, err := compileJSON(t, `"inputs": ["a/{hour}/{2031-03-02..2031-03-01}"]`)
+	require.ErrorContains(t, err, "ends before it starts")
+}

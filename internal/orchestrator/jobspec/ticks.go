@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,7 +55,13 @@ func (v *validator) compileSchedule(definition api.Schedule, pattern *partition.
 	if sample.IsZero() {
 		v.recordError("schedule.cron", fmt.Errorf("%q never fires", definition.Cron))
 	}
-	v.recordError("schedule.partition", ticks.validatePartitions(sample, pattern))
+	err = ticks.validatePartitions(sample, pattern)
+	if err != nil && strings.Contains(definition.Partition, "..") && slices.ContainsFunc(ticks.listSampleTicks(sample), func(tick time.Time) bool {
+		return !tick.IsZero() && ticks.validatePartitions(tick, pattern) == nil
+	}) {
+		err, v.needsBoundSamples = nil, true
+	}
+	v.recordError("schedule.partition", err)
 	return ticks
 }
 

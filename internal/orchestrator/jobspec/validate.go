@@ -49,6 +49,8 @@ func ValidatePriority(priority int) error {
 type validator struct {
 	job string
 	err error
+	// needsBoundSamples is that of the Spec.
+	needsBoundSamples bool
 }
 
 func (v *validator) recordError(key string, err error) {
@@ -94,6 +96,7 @@ func Compile(job api.Job) (*Spec, error) {
 	if v.err != nil {
 		return nil, v.err
 	}
+	spec.needsBoundSamples = v.needsBoundSamples
 	return spec, nil
 }
 
@@ -138,15 +141,19 @@ func (v *validator) countInputs(key string, templates []string, pattern *partiti
 		MatchRealms: func(string) ([]string, error) { return []string{"realm"}, nil },
 	}
 	v.checkEach(key, templates, func(template string) (err error) {
-		for _, sample := range []string{"2027-01-01T00", "2027-01-01", "2027-01", "99", "0"} {
+		fixedSamples := []string{"2027-01-01T00", "2027-01-01", "2027-01", "99", "0"}
+		for index, sample := range slices.Concat(fixedSamples, listBoundSamples(template)) {
 			for _, name := range pattern.Variables() {
 				scope.Values[name] = sample
 			}
-			var names []string
-			names, err = scope.ExpandInputs([]string{template})
-			if err == nil {
+			names, sampleErr := scope.ExpandInputs([]string{template})
+			if sampleErr == nil {
 				inputCount += len(names)
-				break
+				v.needsBoundSamples = v.needsBoundSamples || index >= len(fixedSamples)
+				return nil
+			}
+			if index < len(fixedSamples) {
+				err = sampleErr
 			}
 		}
 		return err

@@ -84,6 +84,8 @@ func (s *State) applySchedulerEvent(event api.Event) error {
 	switch event.Stream {
 	case EpochStream(s.Realm):
 		s.Epoch = event.Version
+	case CancelStream(s.Realm):
+		s.CancelVersion = event.Version
 	case ClockStream(s.Realm):
 		return applyData(event, TypeLeaseClockAdvanced, s.advanceLeaseClock)
 	case TimeStream(s.Realm):
@@ -130,6 +132,9 @@ func DecodeJob(event api.Event) (*Job, error) {
 }
 
 func (s *State) applyJobEvent(key string, event api.Event) error {
+	if event.Stream == CatalogStream(s.Realm) {
+		s.CatalogVersion = event.Version
+	}
 	switch event.Type {
 	case TypeCatalogPublished:
 		return nil
@@ -146,6 +151,16 @@ func (s *State) applyJobEvent(key string, event api.Event) error {
 	previous := s.activeJobs
 	s.indexJobs()
 	s.pruneStreaks()
+	for name, target := range s.Targets {
+		if len(target.DiscoveredInputs) == 0 {
+			continue
+		}
+		// The new definition reports the inputs that it needs.
+		before, _ := previous.FindJob(name)
+		if after, _ := s.activeJobs.FindJob(name); after != before {
+			target.DiscoveredInputs = nil
+		}
+	}
 	s.updateScans(key)
 	for _, job := range s.activeJobs {
 		// A schedule has no ticks before it takes effect.
@@ -174,11 +189,12 @@ func (s *State) applyBackfillEvent(id string, event api.Event) error {
 		return nil
 	case backfill == nil:
 		header, created, err := DecodeFirst[BackfillCreated](event, TypeBackfillCreated)
+		var names partition.Range
 		if err == nil {
-			_, err = created.ParsePartitions()
+			names, err = created.ParsePartitions()
 		}
 		if err == nil && partition.Realm(created.Partition) == s.Realm {
-			s.Backfills[id] = &Backfill{Header: header, BackfillCreated: created}
+			s.Backfills[id] = &Backfill{Header: header, BackfillCreated: created, names: names}
 		}
 		return err
 	case event.Seal:

@@ -75,6 +75,7 @@ func (s *State) createRun(event api.Event) error {
 	delete(s.InputWatches, run.Partition)
 	s.HasRemoteInputs = s.HasRemoteInputs || slices.ContainsFunc(run.Inputs, func(input Input) bool { return partition.Realm(input.Partition) != s.Realm })
 	s.indexRun(run)
+	s.Targets[run.Partition].DiscoveredInputs = run.DiscoveredInputs
 	if worker.State != api.WorkerReady {
 		s.notifyObserver(KindWorker, worker.Name)
 	}

@@ -47,6 +47,11 @@ func (s *State) applyWantEvent(id string, event api.Event) error {
 			s.applyDeferredFailure(created.Partition)
 			s.Wants[id] = created
 			s.indexWant(created)
+			if target := s.Targets[created.Partition]; target != nil {
+				target.DiscoveredInputs = mergeNames(target.DiscoveredInputs, created.DiscoveredInputs)
+			}
+		}
+		if err == nil && created.Source == SourceResume {
 			s.endResumptionWatch(created.Partition)
 		}
 		if err == nil && created.Source == SourceInput {
@@ -54,12 +59,18 @@ func (s *State) applyWantEvent(id string, event api.Event) error {
 		}
 		if err == nil && created.TTL > 0 {
 			s.Timeline.LatestStart = event.Time
+			s.notifyObserver(KindWant, id)
 		}
 		return err
 	case event.Seal:
 		outcome, err := DecodeWantOutcome(event)
 		s.endWant(want, outcome)
 		return err
+	case event.Type == TypeWantDeadlinePassed:
+		return applyData(event, event.Type, func(passed WantDeadlinePassed) {
+			want.HasPassedDeadline, want.ExpiresAt = true, selectEarlier(passed.Deadline, event.Time)
+			s.notifyObserver(KindPartition, want.Partition)
+		})
 	case event.Type == TypeWantCancelRequested && partition.Realm(want.Partition) != s.Realm:
 		return applyData(event, event.Type, func(outcome WantOutcome) {
 			want.CancelRequested = true
@@ -77,7 +88,6 @@ func (s *State) indexWant(want *Want) {
 	if want.Outcome == nil && partition.Realm(want.Partition) == s.Realm {
 		target := s.ensureTarget(want.Partition)
 		target.Wants = append(target.Wants, want)
-		target.DiscoveredInputs = mergeNames(target.DiscoveredInputs, want.DiscoveredInputs)
 	}
 }
 
@@ -107,6 +117,9 @@ func (s *State) decideTarget(name string, outcome WantOutcome) {
 
 func (s *State) endWant(want *Want, outcome WantOutcome) {
 	delete(s.Wants, want.ID)
+	if want.TTL > 0 {
+		s.notifyObserver(KindWant, want.ID)
+	}
 	s.EndsSinceListing++
 	s.detachWant(want)
 	s.endInputWant(want, outcome)

@@ -15,6 +15,7 @@ func (s *State) applyWorkerEvent(name string, event api.Event) error {
 	if worker == nil {
 		worker = &Worker{Name: name}
 	}
+	worker.Version = event.Version
 	s.notifyObserver(KindWorker, name)
 	setProcessState := func(state api.WorkerState) error {
 		return applyData(event, event.Type, func(process WorkerProcess) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
@@ -146,13 +147,16 @@ func (b *Batch) EndWant(id string, outcome WantOutcome) {
 }
 
 // CancelWant ends a want for a local partition. For another realm's it asks
-// that realm, whose answer ends the want, so both realms record one outcome.
+// that realm, whose answer ends the want, so both realms record one outcome. A superseded
+// want ends at once: nothing awaits its outcome, and during a cut such wants would fill MaxOpenWants.
 func (b *Batch) CancelWant(id, wantPartition string, outcome WantOutcome) {
 	outcome.State = api.WantCanceled
 	if owner := partition.Realm(wantPartition); owner != b.realm {
-		b.Add(KindWant.Stream(b.realm, id), api.StreamExists, TypeWantCancelRequested, outcome)
 		b.SendMessage(owner, Message{ID: id, CancelWant: &outcome})
-		return
+		if !outcome.Superseded {
+			b.Add(KindWant.Stream(b.realm, id), api.StreamExists, TypeWantCancelRequested, outcome)
+			return
+		}
 	}
 	b.EndWant(id, outcome)
 }
@@ -160,6 +164,9 @@ func (b *Batch) CancelWant(id, wantPartition string, outcome WantOutcome) {
 // EndBackfill seals an existing backfill.
 func (b *Batch) EndBackfill(id string, state api.BackfillState, progress BackfillProgress) {
 	b.AddFinal(KindBackfill.Stream(b.realm, id), api.StreamExists, BackfillEndTypes[state], progress)
+	if state == api.BackfillCanceled {
+		b.Add(CancelStream(b.realm), api.AnyVersion, TypeCancelRecorded, Empty{})
+	}
 }
 
 // CancelBackfill is CancelWant for a backfill.
@@ -191,6 +198,8 @@ func (b *Batch) EndRun(id string, run *RunScheduled, expected api.Version, outco
 		RunID: id, Job: run.Job.Name, CodeVersion: run.Job.CodeVersion, Output: outcome.Output, Message: outcome.Message,
 		DiscoveredInputs: mergeNames(run.DiscoveredInputs, outcome.Missing),
 	}
+	_, retries := jobspec.ComputeRetryDelay(&run.Job.Job, run.Attempt)
+	record.EndsWants = outcome.Reason == ReasonRequested || outcome.ConsumesAttempt() && !retries
 	state := api.PartitionMissing
 	if outcome.ConsumesAttempt() {
 		state = api.PartitionFailed

@@ -75,6 +75,12 @@ func (s *State) rebuildIndexes() (err error) {
 			return err
 		}
 	}
+	for _, backfill := range s.Backfills {
+		backfill.names, err = backfill.ParsePartitions()
+		if err != nil {
+			return err
+		}
+	}
 	for _, want := range SortByCreation(s.Wants) {
 		s.indexWant(want)
 	}

@@ -74,19 +74,21 @@ const (
 	TypeMessageSent        = "MessageSent" // has a Message
 	TypeStreamImported     = "StreamImported"
 	TypeMirrorsDeclared    = "MirrorsDeclared"
+	TypeCancelRecorded     = "CancelRecorded" // has no fields
 	// TypeOpenItemsListed needs format version 2.
 	TypeOpenItemsListed = "OpenItemsListed"
 
 	// The remaining types need format version 2. TypeJobDefinedV2 has a JobDefined
 	// that a realm of version 1 would misread. Such a realm skips the job.
-	TypeJobDefinedV2     = "JobDefinedV2"
-	TypeCodeChunk        = "CodeChunk" // has bytes
-	TypePartitionStale   = "PartitionStale"
-	TypeStaleHandled     = "StaleHandled" // has the PartitionStale
-	TypeSourcesScanned   = "SourcesScanned"
-	TypeInstancesScanned = "InstancesScanned"
-	TypeTaintRefused     = "TaintRefused"
-	TypeWorkerRenewed    = "WorkerRenewed" // has no fields
+	TypeJobDefinedV2       = "JobDefinedV2"
+	TypeCodeChunk          = "CodeChunk" // has bytes
+	TypePartitionStale     = "PartitionStale"
+	TypeStaleHandled       = "StaleHandled" // has the PartitionStale
+	TypeSourcesScanned     = "SourcesScanned"
+	TypeInstancesScanned   = "InstancesScanned"
+	TypeTaintRefused       = "TaintRefused"
+	TypeWantDeadlinePassed = "WantDeadlinePassed"
+	TypeWorkerRenewed      = "WorkerRenewed" // has no fields
 )
 
 // Sources of a want.
@@ -129,6 +131,10 @@ type CatalogPublished struct {
 // ScheduleFired records that the wants of every tick up to Tick exist or were skipped.
 type ScheduleFired struct {
 	Tick time.Time `json:"tick"`
+	// FirstSkippedTick is set if catch_up has skipped the ticks from it until before Tick.
+	FirstSkippedTick time.Time `json:"first_skipped_tick,omitzero"`
+	// Error says why Tick names no valid partitions.
+	Error string `json:"error,omitempty"`
 }
 
 // WantCreated is the first event of a want.
@@ -136,7 +142,7 @@ type WantCreated struct {
 	Partition string `json:"partition"`
 	Source    string `json:"source"`
 	Priority  int    `json:"priority,omitempty"`
-	// TTL counts from the commit time. An imported want has ExpiresAt instead.
+	// TTL counts from the commit time. A want that is imported at format version 1 has ExpiresAt instead.
 	TTL        api.Duration `json:"ttl,omitempty"`
 	ExpiresAt  time.Time    `json:"expires_at,omitzero"`
 	BackfillID string       `json:"backfill_id,omitempty"`
@@ -146,6 +152,12 @@ type WantCreated struct {
 	DiscoveredInputs []string `json:"discovered_inputs,omitempty"`
 	// RequestedAt is the Request.Time of an imported want.
 	RequestedAt time.Time `json:"requested_at,omitzero"`
+}
+
+// WantDeadlinePassed says that the TTL of a want for another realm has ended on the requester's clock. It is in the want's
+// stream in both realms. The owner cannot tell from its own clock how long the delivery took, so it counts the TTL from the import.
+type WantDeadlinePassed struct {
+	Deadline time.Time `json:"deadline"`
 }
 
 // WantOutcome ends a want.
@@ -236,6 +248,8 @@ type PartitionRecord struct {
 	// CodeVersion and OmittedInputs are those of the run.
 	CodeVersion   string   `json:"code_version,omitempty"`
 	OmittedInputs []string `json:"omitted_inputs,omitempty"`
+	// EndsWants is true if the run was canceled by request, or has failed in the last attempt. Unless its worker was at fault, no run follows for its wants.
+	EndsWants bool `json:"ends_wants,omitempty"`
 	// CheckedPosition is that of RunScheduled, in a PartitionBuilding event.
 	CheckedPosition api.Position `json:"checked_position,omitempty"`
 }
@@ -338,13 +352,14 @@ type LeaseClockAdvanced struct {
 // Message is a request or answer for another realm. ID is that of the want,
 // taint or backfill in the requesting realm, and one other field is set.
 type Message struct {
-	ID             string           `json:"id"`
-	Want           *WantCreated     `json:"want,omitempty"`
-	CancelWant     *WantOutcome     `json:"cancel_want,omitempty"`
-	WantOutcome    *WantOutcome     `json:"want_outcome,omitempty"`
-	Taint          *TaintCreated    `json:"taint,omitempty"`
-	Backfill       *BackfillCreated `json:"backfill,omitempty"`
-	CancelBackfill bool             `json:"cancel_backfill,omitempty"`
+	ID             string              `json:"id"`
+	Want           *WantCreated        `json:"want,omitempty"`
+	CancelWant     *WantOutcome        `json:"cancel_want,omitempty"`
+	WantOutcome    *WantOutcome        `json:"want_outcome,omitempty"`
+	WantDeadline   *WantDeadlinePassed `json:"want_deadline,omitempty"`
+	Taint          *TaintCreated       `json:"taint,omitempty"`
+	Backfill       *BackfillCreated    `json:"backfill,omitempty"`
+	CancelBackfill bool                `json:"cancel_backfill,omitempty"`
 }
 
 // StreamImported has an ImportCursor, or the IDs of outgoing taints that have taken effect in their owner and here.

@@ -36,7 +36,7 @@ func evictOlderHalf[T any](items map[string]T, readPosition func(T) api.Position
 	}
 }
 
-// endResumptionWatch deletes the watch that would repeat a failed want for partition. It is called when partition gets a new want.
+// endResumptionWatch deletes the watch that would repeat a failed want for partition. Only that repetition and a run do so: another want can end without a run.
 func (s *State) endResumptionWatch(partition string) {
 	if watch := s.InputWatches[partition]; watch != nil && watch.RunID == "" {
 		delete(s.InputWatches, partition)

@@ -16,6 +16,8 @@ const (
 	MaxOpenWants = 200_000
 	// MaxChainLength bounds a chain of unbuilt partitions, each an input of the one before. It ends a recursion without a base case.
 	MaxChainLength = MaxOpenWants / 2
+	// MaxRecursiveInputs bounds the unbuilt inputs of the partitions that a partition of the same job needs. It ends such a recursion if that branches.
+	MaxRecursiveInputs = MaxOpenWants * 3 / 4
 	// At MaxOpenBackfills, backfills from other realms fail.
 	MaxOpenBackfills = 1_000
 	// At half of MaxOpenTaints, imports from other realms wait.

@@ -24,6 +24,8 @@ type State struct {
 	Position api.Position
 	// Epoch is the last version of EpochStream.
 	Epoch api.Version
+	// CatalogVersion and CancelVersion are the last versions of CatalogStream and CancelStream.
+	CatalogVersion, CancelVersion api.Version
 	// Jobs and LastTicks are keyed by the NAME of the job stream.
 	Jobs      map[string]*Job
 	LastTicks map[string]time.Time
@@ -76,6 +78,11 @@ type Key struct {
 	Name string
 }
 
+// Compare orders keys by Kind and Name.
+func (k Key) Compare(other Key) int {
+	return cmp.Or(cmp.Compare(k.Kind, other.Kind), cmp.Compare(k.Name, other.Name))
+}
+
 // Header identifies the stream of a want, run, taint or backfill.
 type Header struct {
 	ID string
@@ -111,6 +118,13 @@ type Want struct {
 	Outcome *WantOutcome
 	// CancelRequested is set for a want that another realm decides.
 	CancelRequested bool
+	// HasPassedDeadline is set by a WantDeadlinePassed event.
+	HasPassedDeadline bool `json:",omitempty"`
+}
+
+// NeedsDeadlineMessage reports whether the want of realm has a TTL whose end the owner of its partition must yet be told.
+func (w *Want) NeedsDeadlineMessage(realm string) bool {
+	return w.TTL > 0 && partition.Realm(w.Partition) != realm && !w.CancelRequested && !w.HasPassedDeadline
 }
 
 // Target is a local partition that has a live run, or wants without an Outcome.
@@ -160,6 +174,8 @@ type Worker struct {
 	WorkerRegistered
 	Name         string
 	RegisteredAt time.Time
+	// Version is the last version of the worker's stream.
+	Version api.Version
 	// State is ready, lost or stopped.
 	State    api.WorkerState
 	Draining bool
@@ -197,6 +213,9 @@ type Taint struct {
 	roots partition.Range
 }
 
+// Roots returns the result of ParseRoots.
+func (t *Taint) Roots() partition.Range { return t.roots }
+
 // FindOldestTaint returns the taint that the realm is applying, or nil. One with an EarlyWant has no cascade: the scheduler creates other taints for it.
 func (s *State) FindOldestTaint() (oldest *Taint) {
 	for _, taint := range s.Taints {
@@ -213,7 +232,12 @@ type Backfill struct {
 	BackfillCreated
 	// Recorded is the last progress in the backfill's stream, where other realms read it.
 	Progress, Recorded BackfillProgress
+
+	names partition.Range
 }
+
+// Names returns the result of ParsePartitions.
+func (b *Backfill) Names() partition.Range { return b.names }
 
 // Load counts live runs, and those of them that are background work.
 type Load struct{ Total, Background int }
@@ -237,7 +261,7 @@ func newJobOnWorkerKey(job, worker string) Key { return Key{KindRun, job + "/" +
 // NewState returns the state of a realm without events.
 func NewState(realm string) *State {
 	return &State{
-		Realm: realm, Epoch: api.NoStream,
+		Realm: realm, Epoch: api.NoStream, CatalogVersion: api.NoStream, CancelVersion: api.NoStream,
 		Jobs: map[string]*Job{}, LastTicks: map[string]time.Time{}, Wants: map[string]*Want{}, Runs: map[string]*Run{},
 		Targets: map[string]*Target{}, Workers: map[string]*Worker{}, Taints: map[string]*Taint{},
 		Backfills: map[string]*Backfill{}, Imports: map[string]ImportCursor{}, OutgoingTaints: map[string]*Taint{},

@@ -73,6 +73,10 @@ func EpochStream(realm string) string { return KindScheduler.Stream(realm, "epoc
 // ClockStream returns the stream of the lease clock of realm.
 func ClockStream(realm string) string { return KindScheduler.Stream(realm, "clock") }
 
+// CancelStream returns the stream that has one event for each canceled backfill of realm. New runs are conditional on
+// it, because the wants of a backfill end after it, and its own stream also grows with its progress.
+func CancelStream(realm string) string { return KindScheduler.Stream(realm, "cancels") }
+
 // InboxStream returns the stream that records how far realm has imported other realms' streams.
 func InboxStream(realm string) string { return KindScheduler.Stream(realm, "inbox") }
 

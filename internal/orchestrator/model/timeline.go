@@ -265,24 +265,24 @@ func (s *State) limitLastTicks(limit time.Time) {
 
 // moveDeadlines replaces the time from which each TTL and retry delay counts. The position is that of the event which started it.
 func (s *State) moveDeadlines(move func(position api.Position, start time.Time) time.Time) {
-	var changed []string
-	update := func(name string, deadline *time.Time, position api.Position, duration time.Duration) {
+	var changed []Key
+	update := func(deadline *time.Time, position api.Position, duration time.Duration, keys ...Key) {
 		if moved := limitTime(move(position, deadline.Add(-duration)).Add(duration)); !deadline.IsZero() && !moved.Equal(*deadline) {
-			*deadline, changed = moved, append(changed, name)
+			*deadline, changed = moved, append(changed, keys...)
 		}
 	}
 	for _, want := range s.Wants {
-		// An imported want has a deadline on the requester's clock.
+		// A want that was imported at format version 1 has a deadline on the requester's clock.
 		if want.TTL > 0 {
-			update(want.Partition, &want.ExpiresAt, want.Position, time.Duration(want.TTL))
+			update(&want.ExpiresAt, want.Position, time.Duration(want.TTL), Key{KindPartition, want.Partition}, Key{KindWant, want.ID})
 		}
 	}
 	for name, target := range s.Targets {
-		update(name, &target.RetryAt, target.RetryPosition, target.RetryDelay)
+		update(&target.RetryAt, target.RetryPosition, target.RetryDelay, Key{KindPartition, name})
 	}
-	slices.Sort(changed)
-	for _, name := range changed {
-		s.notifyObserver(KindPartition, name)
+	slices.SortFunc(changed, Key.Compare)
+	for _, key := range changed {
+		s.notifyObserver(key.Kind, key.Name)
 	}
 }
 

@@ -13,19 +13,25 @@ type Topology struct {
 	Mirrored, Relayed []string
 	// Unindexed are those whose index is behind, so that a read of their streams would wait.
 	Unindexed []string
+	// V1Links are those whose link is connected at format version 1.
+	V1Links []string
 	// Statuses is keyed by mirrored realm.
 	Statuses map[string]api.MirrorStatus
-	// FormatVersion and Clock are those of the local realm.
+	// FormatVersion, Clock and Position are those of the local realm.
+	Position      api.Position
 	FormatVersion format.Version
 	Clock         api.ClockStatus
 }
 
 // NewTopology returns the topology that status describes.
 func NewTopology(status api.Status) Topology {
-	topology := Topology{FormatVersion: format.Version(status.FormatVersion), Clock: status.Clock}
+	topology := Topology{FormatVersion: format.Version(status.FormatVersion), Clock: status.Clock, Position: status.Position}
 	linked := make(map[string]bool, len(status.Links))
 	for _, link := range status.Links {
 		linked[link.Realm] = true
+		if link.FormatVersion == int(format.V1) {
+			topology.V1Links = append(topology.V1Links, link.Realm)
+		}
 	}
 	topology.Statuses = make(map[string]api.MirrorStatus, len(status.Mirrors))
 	for _, mirror := range status.Mirrors {
@@ -62,7 +68,17 @@ func (t Topology) MatchRealms(local, pattern string) ([]string, error) {
 	if t.Statuses == nil {
 		return nil, api.Errorf(api.CodeUnavailable, "the mirrors of realm %q are not known yet", local)
 	}
-	return slices.DeleteFunc(append([]string{local}, t.Mirrored...), func(realm string) bool {
-		return t.Statuses[realm].Retired || api.ValidateRealm(realm) != nil || !api.MatchRealm([]string{pattern}, realm)
-	}), nil
+	return slices.DeleteFunc(selectMatchingRealms(local, t.Mirrored, pattern), func(realm string) bool { return t.Statuses[realm].Retired }), nil
+}
+
+// MatchDeclaredRealms returns what Topology.MatchRealms returns in the realm owner.
+func (r Reader) MatchDeclaredRealms(owner, pattern string) ([]string, error) {
+	declared, _, err := ReadLatest[MirrorsDeclared](r, RelayedStream(owner), TypeMirrorsDeclared)
+	return slices.DeleteFunc(selectMatchingRealms(owner, declared.Realms, pattern), func(realm string) bool { return slices.Contains(declared.Retired, realm) }), err
+}
+
+func selectMatchingRealms(local string, mirrored []string, pattern string) []string {
+	return slices.DeleteFunc(append([]string{local}, mirrored...), func(realm string) bool {
+		return api.ValidateRealm(realm) != nil || !api.MatchRealm([]string{pattern}, realm)
+	})
 }

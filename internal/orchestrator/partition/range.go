@@ -59,7 +59,7 @@ func ParseRange(text string, maxCount int) (result Range, err error) {
 	if result.count == 0 {
 		return Range{}, nil
 	}
-	if err := result.validateNames(result.literals[0], 0); err != nil {
+	if err := result.validateNames(); err != nil {
 		return Range{}, err
 	}
 	return result, nil
@@ -117,23 +117,31 @@ func ParseRealmRange(text string, maxCount int) (Range, error) {
 	return names, err
 }
 
-// validateNames validates the names that start with prefix. The values of an
+// validateNames validates each combination of the lists. The values of an
 // interval differ only in digits, so its last and longest value stands for all.
-func (r Range) validateNames(prefix string, depth int) error {
-	if depth == len(r.sequences) {
+func (r Range) validateNames() error {
+	var lists []sequence
+	literals := []string{r.literals[0]}
+	for index, current := range r.sequences {
+		if current.isList {
+			lists, literals = append(lists, current), append(literals, "")
+		} else {
+			literals[len(lists)] += current.format(current.count - 1)
+		}
+		literals[len(lists)] += r.literals[index+1]
+	}
+	return validateCombinations(literals[0], lists, literals[1:])
+}
+
+// validateCombinations validates the names in which lists and literals alternate after prefix.
+func validateCombinations(prefix string, lists []sequence, literals []string) (err error) {
+	if len(lists) == 0 {
 		return Validate(strings.ReplaceAll(prefix, OffsetVerb, "-0000"))
 	}
-	current := r.sequences[depth]
-	first := current.count - 1
-	if current.isList {
-		first = 0
+	for index := 0; err == nil && index < lists[0].count; index++ {
+		err = validateCombinations(prefix+lists[0].format(index)+literals[0], lists[1:], literals[1:])
 	}
-	for index := first; index < current.count; index++ {
-		if err := r.validateNames(prefix+current.format(index)+r.literals[depth+1], depth+1); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 // Len returns the count of names.

@@ -53,7 +53,8 @@ func (s *Scheduler) enqueueChanges() {
 	if s.hasJobChange {
 		s.hasJobChange, s.ready = false, readyQueues{}
 		for _, v := range s.vertices {
-			v.resolved, v.jobPriority = nil, s.findJobPriority(v.name)
+			v.resolved = nil
+			v.job, _ = s.state.ActiveJobs().FindJob(v.name)
 		}
 		s.markAllDirty()
 	}
@@ -70,6 +71,10 @@ func (s *Scheduler) enqueueChanges() {
 			s.enqueue(v)
 		} else if want := s.state.Wants[key.Name]; want != nil && want.Outcome != nil {
 			s.decidedWants.put(want.ID, want.ComputeRank(0))
+		} else if want != nil && want.NeedsDeadlineMessage(s.state.Realm) {
+			s.remoteDeadlines.put(want.ID, want.ExpiresAt)
+		} else {
+			s.remoteDeadlines.remove(key.Name)
 		}
 	}
 }
@@ -86,16 +91,10 @@ func (s *Scheduler) enqueue(v *vertex) {
 // ensureVertex returns the vertex of a partition. Its evaluation deletes it unless it has a want or an edge.
 func (s *Scheduler) ensureVertex(name string) *vertex {
 	if s.vertices[name] == nil {
-		s.vertices[name] = &vertex{name: name, jobPriority: s.findJobPriority(name)}
+		job, _ := s.state.ActiveJobs().FindJob(name)
+		s.vertices[name] = &vertex{name: name, job: job}
 	}
 	return s.vertices[name]
-}
-
-func (s *Scheduler) findJobPriority(name string) int {
-	if job, _ := s.state.ActiveJobs().FindJob(name); job != nil {
-		return job.Info.Priority
-	}
-	return 0
 }
 
 // readHead returns the head of a partition without its lists of inputs. A local one

@@ -21,12 +21,8 @@ func (s *Scheduler) planBackfills(recordsProgress bool) {
 	}
 }
 
-func (s *Scheduler) advanceBackfill(key model.Key, backfill *model.Backfill, recordsProgress bool) error {
-	names, err := backfill.ParsePartitions()
-	if err != nil {
-		return err
-	}
-	progress := backfill.Progress
+func (s *Scheduler) advanceBackfill(key model.Key, backfill *model.Backfill, recordsProgress bool) (err error) {
+	names, progress := backfill.Names(), backfill.Progress
 	remainingCount := names.Len() - progress.CreatedCount
 	if remainingCount <= 0 && progress.CountActive() <= 0 {
 		state := api.BackfillSucceeded

@@ -24,8 +24,10 @@ type vertex struct {
 	resolved        *model.Target
 	discoveredCount int
 	// cycle is a cycle across realms that one of missing closes.
-	cycle       []string
-	jobPriority int
+	cycle []string
+	// job is nil if none matches. isRecursiveInput is true if the vertex counts toward model.MaxRecursiveInputs.
+	job              *model.Job
+	isRecursiveInput bool
 }
 
 // demand is a path from a want that is not for an input. The zero value is no demand.
@@ -58,11 +60,15 @@ func (v *vertex) computeDemand(target *model.Target) demand {
 	if target == nil {
 		return best
 	}
+	jobPriority := 0
+	if v.job != nil {
+		jobPriority = v.job.Info.Priority
+	}
 	for _, want := range target.Wants {
 		if want.Source == model.SourceInput {
 			continue
 		}
-		own := demand{rank: want.ComputeRank(v.jobPriority)}
+		own := demand{rank: want.ComputeRank(jobPriority)}
 		if len(own.rank.Ancestors) > 0 {
 			own.depth, own.crossings = own.rank.CountAncestors(), own.rank.CountCrossings()+1
 		}
@@ -145,6 +151,16 @@ func (v *vertex) findPath(inputs []*vertex, isVisited map[*vertex]bool) []string
 		}
 	}
 	return nil
+}
+
+// isRecursive reports whether one of the nearest maxDepth ancestors has the job of v.
+func (v *vertex) isRecursive(maxDepth int) bool {
+	for ancestor := v.inherited.parent; ancestor != nil && maxDepth > 0; ancestor, maxDepth = ancestor.inherited.parent, maxDepth-1 {
+		if ancestor.job == v.job {
+			return true
+		}
+	}
+	return false
 }
 
 // listAncestors returns the path of inherited, from the root's partition to the parent.

@@ -22,7 +22,7 @@ func (s *Scheduler) checkInputWatches() error {
 	for readCount := 0; len(s.uncheckedWatches) > 0 && readCount < maxPollWatchReads; {
 		name := s.uncheckedWatches[0]
 		s.uncheckedWatches = s.uncheckedWatches[1:]
-		if watch := s.state.InputWatches[name]; watch != nil {
+		if watch := s.state.InputWatches[name]; watch != nil && (watch.RunID != "" || s.state.Targets[name] == nil) {
 			readCount += len(watch.Inputs)
 			if err := s.checkInputWatch(decision.Batch, name, watch); err != nil {
 				return err

@@ -15,10 +15,7 @@ func (s *Scheduler) awaitInputs(parent *vertex, target *model.Target, missing []
 	var known []*vertex
 	for index, name := range missing {
 		if failure, found := s.state.FindInputFailure(target, name); found {
-			if s.topology.FormatVersion >= format.V2 {
-				failure.Outcome.AwaitedInput = name
-			}
-			s.endWantsBefore(parent.name, failure.Position, failure.Outcome)
+			s.failUntilBuilt(parent.name, name, failure)
 			return nil
 		}
 		if input := s.vertices[name]; input != nil {
@@ -29,23 +26,56 @@ func (s *Scheduler) awaitInputs(parent *vertex, target *model.Target, missing []
 		}
 		_, err := s.topology.CheckDelivery(s.environment.Reader, s.state.Realm, partition.Realm(name))
 		if api.CodeOf(err) == api.CodeFailedPrecondition {
-			s.failWants(parent.name, "input %s is not built, and %s", name, api.AsError(err, api.CodeInternal).Message)
+			message := model.FormatMessage("input %s is not built, and %s", name, api.AsError(err, api.CodeInternal).Message)
+			s.failUntilBuilt(parent.name, name, model.InputFailure{Outcome: model.WantOutcome{State: api.WantFailed, Message: message}, Position: s.state.Position + 1})
 			return nil
 		} else if err != nil {
 			return err
 		}
 	}
+	isRecursive := len(missing) > 0 && parent.isRecursive(len(s.state.ActiveJobs()))
 	switch cycle := parent.findPath(known, make(map[*vertex]bool)); {
 	case cycle != nil:
 		slices.Reverse(cycle)
 		s.failCycle(parent.name, cycle)
 	case len(missing) > 0 && parent.demand.depth+1 >= model.MaxChainLength:
 		s.failWants(parent.name, "%s ends a chain of more than %d unbuilt partitions; the job may lack a base case", missing[0], model.MaxChainLength)
+	case isRecursive && s.recursiveInputCount+len(missing)-countRecursiveInputs(known) > model.MaxRecursiveInputs:
+		s.failWants(parent.name, "%s is among more than %d unbuilt inputs of recursive jobs; the job may lack a base case", missing[0], model.MaxRecursiveInputs)
 	default:
 		s.setMissing(parent, missing)
+		for index := 0; isRecursive && index < len(missing); index++ {
+			s.markRecursiveInput(s.vertices[missing[index]], true)
+		}
 		parent.resolved, parent.discoveredCount = target, len(target.DiscoveredInputs)
 	}
 	return nil
+}
+
+// failUntilBuilt ends the wants for the partition name that precede failure. They are repeated once input is built.
+func (s *Scheduler) failUntilBuilt(name, input string, failure model.InputFailure) {
+	if s.topology.FormatVersion >= format.V2 {
+		failure.Outcome.AwaitedInput = input
+	}
+	s.endWantsBefore(name, failure.Position, failure.Outcome)
+}
+
+func countRecursiveInputs(inputs []*vertex) (count int) {
+	for _, input := range inputs {
+		if input.isRecursiveInput {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Scheduler) markRecursiveInput(input *vertex, isRecursive bool) {
+	if isRecursive && !input.isRecursiveInput {
+		s.recursiveInputCount++
+	} else if !isRecursive && input.isRecursiveInput {
+		s.recursiveInputCount--
+	}
+	input.isRecursiveInput = isRecursive
 }
 
 func (s *Scheduler) failCycle(name string, cycle []string) {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
@@ -27,7 +29,7 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event, refusal s
 		model.ReportMalformed(event, err)
 		return nil
 	case message.Want != nil:
-		return s.importWant(batch, newRequest(model.KindWant, message.Want.Partition), convertRemoteWant(*message.Want, event.Time, s.environment.RealmTime), refusal)
+		return s.importWant(batch, newRequest(model.KindWant, message.Want.Partition), s.convertRemoteWant(origin, *message.Want, event.Time), refusal)
 	case message.Taint != nil:
 		message.Taint.Instances, message.Taint.RequestedAt = nil, event.Time
 		_, err = s.createOnce(batch, newRequest(model.KindTaint, message.Taint.Partition), func(id string) { s.admitTaint(batch, id, *message.Taint, refusal) })
@@ -36,6 +38,8 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event, refusal s
 		_, err = s.createOnce(batch, newRequest(model.KindBackfill, message.Backfill.Partition), func(id string) { s.admitBackfill(batch, id, *message.Backfill) })
 	case message.CancelWant != nil:
 		err = s.importWantCancel(batch, origin, message)
+	case message.WantDeadline != nil:
+		err = s.importWantDeadline(batch, origin, message)
 	case message.CancelBackfill:
 		err = s.importBackfillCancel(batch, origin, message.ID)
 	case message.WantOutcome != nil:
@@ -153,11 +157,13 @@ func (s *Scheduler) describeOverload(kind model.Kind) string {
 	return ""
 }
 
-func convertRemoteWant(requested model.WantCreated, requestedAt, now time.Time) model.WantCreated {
+func (s *Scheduler) convertRemoteWant(origin string, requested model.WantCreated, requestedAt time.Time) model.WantCreated {
 	created := model.WantCreated{Partition: requested.Partition, Source: model.SourceRemote, Priority: requested.Priority, InheritedRank: requested.InheritedRank}
 	created.RequestedAt = requestedAt
-	if requested.TTL > 0 {
-		// The commit times of the requester may be ahead.
+	if s.topology.FormatVersion >= format.V2 && !slices.Contains(s.topology.V1Links, origin) {
+		created.TTL = requested.TTL
+	} else if now := s.environment.RealmTime; requested.TTL > 0 {
+		// No model.WantDeadlinePassed follows, so the clocks are assumed to agree. The commit times of the requester may be ahead.
 		created.ExpiresAt = now.Add(time.Duration(requested.TTL) - max(0, now.Sub(requestedAt)))
 	}
 	return created
@@ -192,6 +198,14 @@ func (s *Scheduler) importWantCancel(batch *model.Batch, origin string, message 
 	id, err := s.findLastImportedID(batch, model.KindWant, origin, message.ID)
 	if err == nil && s.isOpen(batch, model.KindWant, id, s.state.Wants[id] != nil) {
 		batch.EndWant(id, model.WantOutcome{State: api.WantCanceled, Message: message.CancelWant.Message, Superseded: message.CancelWant.Superseded})
+	}
+	return err
+}
+
+func (s *Scheduler) importWantDeadline(batch *model.Batch, origin string, message model.Message) error {
+	id, err := s.findLastImportedID(batch, model.KindWant, origin, message.ID)
+	if err == nil && s.topology.FormatVersion >= format.V2 && s.isOpen(batch, model.KindWant, id, s.state.Wants[id] != nil) {
+		batch.Add(model.KindWant.Stream(s.state.Realm, id), api.StreamExists, model.TypeWantDeadlinePassed, message.WantDeadline)
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
@@ -109,4 +110,20 @@ func (s *Scheduler) recordAppliedTaints(key model.Key, owner string, taints []*m
 		s.addDecision(key).Add(model.InboxStream(s.state.Realm), api.AnyVersion, model.TypeStreamImported, model.StreamImported{AppliedTaints: ids})
 	}
 	return err
+}
+
+// announceDeadlines tells the owners of wants whose TTL has ended.
+func (s *Scheduler) announceDeadlines() {
+	if s.topology.FormatVersion < format.V2 || s.topology.Clock.Unconfirmed {
+		return
+	}
+	for count := 0; count < maxRoundDecisions && s.remoteDeadlines.Len() > 0 && !s.remoteDeadlines.entries[0].priority.After(s.environment.RealmTime); count++ {
+		key := model.Key{Kind: model.KindWant, Name: s.remoteDeadlines.popName()}
+		// A want whose deadline has moved is dirty, and returns to remoteDeadlines.
+		if want := s.state.Wants[key.Name]; want != nil && want.NeedsDeadlineMessage(s.state.Realm) && !want.ExpiresAt.After(s.environment.RealmTime) && !s.isDelayed(key) {
+			batch, passed := s.addDecision(key), model.WantDeadlinePassed{Deadline: want.ExpiresAt}
+			batch.Add(model.KindWant.Stream(s.state.Realm, want.ID), want.Version, model.TypeWantDeadlinePassed, passed)
+			batch.SendMessage(partition.Realm(want.Partition), model.Message{ID: want.ID, WantDeadline: &passed})
+		}
+	}
 }

@@ -135,6 +135,8 @@ type plan struct {
 	pending      keyedHeap[demand]
 	decidedWants keyedHeap[*model.Rank]
 	vertices     map[string]*vertex
+	// recursiveInputCount counts the vertices with isRecursiveInput.
+	recursiveInputCount int
 	// unneeded has inputs that no partition waits for. unresolved has partitions whose missing inputs could not be determined yet.
 	unneeded    keyQueue
 	unresolved  map[string]bool
@@ -161,6 +163,10 @@ type plan struct {
 	auditedCount   int
 	deliveryTimers map[string]deliveryTimer
 	barrier        taintBarrier
+	// backlogs is keyed by origin.
+	backlogs map[string]*backlog
+	// remoteDeadlines has the IDs of the wants with a TTL for other realms' partitions.
+	remoteDeadlines keyedHeap[time.Time]
 	// loggedTaintConflict is the last repeated conflict of a taint that was logged.
 	loggedTaintConflict string
 
@@ -216,6 +222,7 @@ func (s *Scheduler) Plan(environment Environment) []*Decision {
 	}
 	if s.hasEpoch || !s.needsEpoch {
 		s.planRound()
+		s.endBacklogRound()
 	}
 	if !s.hasEpoch {
 		s.planEpoch()
@@ -254,6 +261,7 @@ func (s *Scheduler) planRound() {
 		s.publishQuarantines()
 		s.publishOpenItems()
 		s.expireRegistrations()
+		s.announceDeadlines()
 	}
 	s.planLeases()
 	s.planTaint()
@@ -314,6 +322,8 @@ func (s *Scheduler) resetPlan(now time.Duration) {
 		comparedCatalogs: make(map[string]model.ImportCursor),
 		audits:           make(map[string]*audit),
 		deliveryTimers:   make(map[string]deliveryTimer),
+		backlogs:         make(map[string]*backlog),
+		remoteDeadlines:  keyedHeap[time.Time]{compare: time.Time.Compare},
 
 		jobsWithInvalidTimes: make(map[string]bool),
 	}
@@ -322,7 +332,7 @@ func (s *Scheduler) resetPlan(now time.Duration) {
 
 func (s *Scheduler) markAllDirty() {
 	for _, want := range model.SortByCreation(s.state.Wants) {
-		if want.Outcome != nil {
+		if want.Outcome != nil || want.NeedsDeadlineMessage(s.state.Realm) {
 			s.dirty.push(model.Key{Kind: model.KindWant, Name: want.ID})
 		}
 		s.dirty.push(model.Key{Kind: model.KindPartition, Name: want.Partition})
@@ -371,6 +381,13 @@ func (s *Scheduler) addDecision(key model.Key) *model.Batch {
 	s.decided[key] = true
 	s.decisions = append(s.decisions, decision)
 	return decision.Batch
+}
+
+// addJobDecision is addDecision for one that is derived from the jobs. Each change by a client advances the catalog.
+func (s *Scheduler) addJobDecision(key model.Key) *model.Batch {
+	batch := s.addDecision(key)
+	batch.Require(model.CatalogStream(s.state.Realm), s.state.CatalogVersion)
+	return batch
 }
 
 // addUnlessEmpty adds a result of newDecision to the round, and reports whether it had events.
@@ -433,9 +450,7 @@ func (s *Scheduler) recordFailure(key model.Key, err error) {
 }
 
 func (s *Scheduler) resetRetries() {
-	for _, key := range slices.SortedFunc(maps.Keys(s.retries), func(first, second model.Key) int {
-		return cmp.Or(cmp.Compare(first.Kind, second.Kind), cmp.Compare(first.Name, second.Name))
-	}) {
+	for _, key := range slices.SortedFunc(maps.Keys(s.retries), model.Key.Compare) {
 		if s.environment.Monotonic >= s.retries[key].resetAt {
 			delete(s.retries, key)
 			s.markDirty(key)

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -25,10 +26,20 @@ func (s *Scheduler) fireTicks(key model.Key, job *model.Job) error {
 	if len(due) == 0 {
 		return nil
 	}
-	batch := s.addDecision(key)
-	for ; len(due) > 0 && !batch.IsFull(); due = due[1:] {
-		batch.Add(model.KindSchedule.Stream(s.state.Realm, job.Key), api.AnyVersion, model.TypeScheduleFired, model.ScheduleFired{Tick: due[0]})
+	fired := model.ScheduleFired{}
+	if next := job.Spec.Ticks.FindNext(s.state.LastTicks[job.Key]); next.Before(due[0]) {
+		fired.FirstSkippedTick = next
+		slog.Warn("skipped the ticks beyond catch_up", "job", job.Info.Name, "from", next, "before", due[0])
+	}
+	batch := s.addJobDecision(key)
+	for ; len(due) > 0 && !batch.IsFull(); due, fired = due[1:], (model.ScheduleFired{}) {
+		fired.Tick = due[0]
 		names, err := job.Spec.Ticks.ExpandPartitions(s.state.Realm, due[0])
+		if err != nil {
+			slog.Warn("skipped a tick without valid partitions", "job", job.Info.Name, "tick", due[0], "error", err)
+			fired.Error, err = model.FormatMessage("%v", err), nil
+		}
+		batch.Add(model.KindSchedule.Stream(s.state.Realm, job.Key), api.AnyVersion, model.TypeScheduleFired, fired)
 		for index := 0; err == nil && index < len(names); index++ {
 			created := model.WantCreated{Partition: names[index], Source: model.SourceSchedule, TTL: job.Info.Schedule.TTL}
 			err = s.createTickWant(batch, formatTickWantID(job.Info.Name, due[0], index), created)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
-	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 // findCurrentEnd returns the position before which the wants of a partition, which is built or has all inputs, can use resolution.
@@ -52,7 +51,7 @@ func (s *Scheduler) isSearchActive() bool {
 	return len(s.state.SourcePositions) > 0 && len(s.state.Stale) < model.MaxStalePartitions
 }
 
-// visitStaleInstances searches the local partitions of names and their recorded inputs, breadth first, up to maxRoundLineageReads.
+// visitStaleInstances searches names and their recorded inputs, also in mirrors, breadth first, up to maxRoundLineageReads.
 func (s *Scheduler) visitStaleInstances(names []string, visit func(name string, runPosition api.Position)) error {
 	if len(s.state.Stale) == 0 {
 		return nil
@@ -61,12 +60,12 @@ func (s *Scheduler) visitStaleInstances(names []string, visit func(name string, 
 	for ; len(names) > 0; names = names[1:] {
 		name, stale := names[0], s.state.Stale[names[0]]
 		isWithinLimit := len(isVisited) < maxRoundLineageReads
-		if isVisited[name] || partition.Realm(name) != s.state.Realm || stale == nil && !isWithinLimit {
+		if isVisited[name] || stale == nil && !isWithinLimit {
 			continue
 		}
 		isVisited[name] = true
 		head, err := s.environment.Reader.ReadPartition(name)
-		if err != nil {
+		if err != nil && !model.IsUnreadable(err) {
 			return err
 		}
 		s.budget -= readCost + len(head.Inputs)

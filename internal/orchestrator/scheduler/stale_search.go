@@ -33,7 +33,9 @@ type staleSearch struct {
 	// positions is ahead of State.SourcePositions. unreadPrefixes is the remainder of the current pass over them.
 	positions      map[string]api.Position
 	unreadPrefixes []string
-	checks         []staleCheck
+	// cursors continue the reads. After a restore they differ from positions, and a page can end without an event.
+	cursors map[string]api.Cursor
+	checks  []staleCheck
 	// startPosition is that of the State at the start of the current pass.
 	startPosition api.Position
 	// hasUncommittedStep is true from the start of a step until its decision, if any, has committed.
@@ -56,7 +58,7 @@ func (s *staleSearch) hasBacklog() bool { return len(s.checks)+len(s.unreadPrefi
 
 func (s *Scheduler) searchStaleInstances() error {
 	if s.search.hasUncommittedStep || s.search.positions == nil {
-		s.search = staleSearch{positions: make(map[string]api.Position)}
+		s.search = staleSearch{positions: make(map[string]api.Position), cursors: make(map[string]api.Cursor)}
 	}
 	search := &s.search
 	search.hasUncommittedStep = true
@@ -92,6 +94,7 @@ func (s *Scheduler) completeSearchStep() {
 func (s *Scheduler) startSearchPass() {
 	s.search.startPosition = s.state.Position
 	maps.DeleteFunc(s.search.positions, func(prefix string, _ api.Position) bool { return s.state.SourcePositions[prefix] == 0 })
+	maps.DeleteFunc(s.search.cursors, func(prefix string, _ api.Cursor) bool { return s.state.SourcePositions[prefix] == 0 })
 	s.search.unreadPrefixes = slices.Sorted(maps.Keys(s.state.SourcePositions))
 	for _, job := range s.state.ActiveJobs() {
 		if s.state.UnscannedJobs[job.Key] {
@@ -108,17 +111,26 @@ func (s *Scheduler) readSourceEvents() error {
 		if s.state.SourcePositions[prefix] == 0 {
 			continue // Its last job has been deleted.
 		}
+		after := search.cursors[prefix]
+		if recorded := s.state.SourcePositions[prefix]; recorded > search.positions[prefix] {
+			after, search.positions[prefix] = api.Cursor(recorded), recorded
+		}
 		page, err := s.environment.ReadEvents(api.ReadEventsRequest{
-			Realm: s.state.Realm, After: api.Cursor(max(search.positions[prefix], s.state.SourcePositions[prefix])), History: api.CurrentHistory,
+			Realm: s.state.Realm, After: after, History: api.CurrentHistory,
 			Filter: api.Filter{StreamPrefix: s.state.Realm + "/" + prefix}, Limit: maxRoundSourceEvents, Stale: true,
 		})
 		if err != nil {
 			return err
 		}
 		s.addSourceChecks(prefix, page.Events)
-		search.positions[prefix] = api.Position(page.Cursor)
+		search.cursors[prefix] = page.Cursor
+		if len(page.Events) > 0 {
+			search.positions[prefix] = page.Events[len(page.Events)-1].Position
+		}
 		eventCount += len(page.Events) + readCost
-		if !page.End {
+		if page.End {
+			search.positions[prefix] = max(search.positions[prefix], s.topology.Position)
+		} else {
 			search.unreadPrefixes = append(search.unreadPrefixes, prefix)
 		}
 	}

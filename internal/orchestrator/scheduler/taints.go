@@ -43,10 +43,7 @@ type taintStep struct {
 
 func (t *taintStep) buildBatch() error {
 	t.progress = model.TaintAdvanced{NextIndex: t.taint.NextIndex, NextConsumer: t.taint.NextConsumer}
-	roots, err := t.taint.ParseRoots()
-	if err == nil {
-		err = t.cancelFrontierReaders()
-	}
+	roots, err := t.taint.Roots(), t.cancelFrontierReaders()
 	for err == nil && t.progress.VisitedCount < len(t.taint.Frontier) && !t.isFull() {
 		err = t.visitConsumers(t.taint.Frontier[t.progress.VisitedCount])
 	}
@@ -149,11 +146,26 @@ func (t *taintStep) taintInstance(instance api.Instance) error {
 		return nil
 	}
 	t.batch.Add(stream, head.Version, model.TypePartitionTainted, model.PartitionRecord{RunID: record.RunID, Job: record.Job, Message: message})
-	if !t.taint.NoRebuild {
-		t.batch.CreateWant(model.GeneratedIDPrefix+"rebuild:"+t.generateID(),
-			model.WantCreated{Partition: instance.Partition, Source: model.SourceTaint, DiscoveredInputs: record.DiscoveredInputs})
+	if t.taint.NoRebuild {
+		return nil
 	}
-	return nil
+	discoveredInputs, err := t.selectDiscoveredInputs(instance.Partition, record)
+	t.batch.CreateWant(model.GeneratedIDPrefix+"rebuild:"+t.generateID(), model.WantCreated{Partition: instance.Partition, Source: model.SourceTaint, DiscoveredInputs: discoveredInputs})
+	return err
+}
+
+// selectDiscoveredInputs returns those of record, unless its run had another definition than the job has now, or is deleted.
+func (t *taintStep) selectDiscoveredInputs(name string, record *model.PartitionRecord) ([]string, error) {
+	job, _ := t.state.ActiveJobs().FindJob(name)
+	if job == nil || len(record.DiscoveredInputs) == 0 {
+		return nil, nil
+	}
+	t.readCount++
+	run, err := t.reader.ReadScheduledRun(t.state.Realm, record.RunID)
+	if run.Job.Realm != job.Info.Realm || run.Job.Name != job.Info.Name || run.Job.Version != job.Info.Version {
+		return nil, err
+	}
+	return record.DiscoveredInputs, nil
 }
 
 func (t *taintStep) isRebuilding(name string) bool {

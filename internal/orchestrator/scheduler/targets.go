@@ -38,6 +38,7 @@ func (s *Scheduler) evaluatePartition(name string) (ready *candidate) {
 	}
 	if target == nil && len(v.waiters) == 0 {
 		s.setMissing(v, nil)
+		s.markRecursiveInput(v, false)
 		delete(s.vertices, name)
 	}
 	if decisionCount > 0 || !succeeded {
@@ -73,6 +74,10 @@ func (s *Scheduler) examineVertex(v *vertex, target *model.Target) (*candidate, 
 	}
 	if target.DeferredFailure != nil {
 		s.deferredFailures[v.name] = true
+		return nil, nil
+	}
+	if s.delayForBacklog(v.name, target) {
+		s.unresolved[v.name] = true
 		return nil, nil
 	}
 	if len(v.missing) == 0 || v.resolved != target || v.discoveredCount != len(target.DiscoveredInputs) {
@@ -138,14 +143,17 @@ func (s *Scheduler) expireWants(name string, overdue []*model.Want) error {
 		if isInTime && want.Position < usableEnd {
 			outcome = model.WantOutcome{State: api.WantSatisfied, RunID: head.RunID}
 		}
-		s.addDecision(newPartitionKey(name)).EndWant(want.ID, outcome)
+		// A success that precedes the deadline can commit after the read of head.
+		batch := s.addDecision(newPartitionKey(name))
+		batch.Require(model.PartitionStream(name), head.Version)
+		batch.EndWant(want.ID, outcome)
 	}
 	return err
 }
 
 func (s *Scheduler) resolveTarget(v *vertex, target *model.Target) (*candidate, error) {
 	v.resolved, v.cycle = nil, nil
-	resolution, err := s.state.ActiveJobs().Resolve(s.readHead, v.name, target.DiscoveredInputs, s.state.DefinedJobs(), s.matchRealms)
+	resolution, err := s.state.ActiveJobs().Resolve(s.readHead, v.name, s.state.ListDiscoveredInputs(target), s.state.DefinedJobs(), s.matchRealms)
 	s.budget -= len(resolution.Inputs) + len(resolution.Missing)
 	if err != nil || resolution.Head.Position > s.state.Position {
 		// A record that the State does not include marks the partition dirty when it is applied.
@@ -197,7 +205,7 @@ func (s *Scheduler) endWantsBefore(name string, position api.Position, outcome m
 	wants := s.state.Targets[name].Wants
 	for _, want := range wants[:min(len(wants), maxRoundDecisions)] {
 		if want.Position < position {
-			s.addDecision(newPartitionKey(name)).EndWant(want.ID, outcome)
+			s.addJobDecision(newPartitionKey(name)).EndWant(want.ID, outcome)
 		}
 	}
 }
@@ -243,7 +251,7 @@ func (s *Scheduler) scheduleRun(name string, ready *candidate, worker *model.Wor
 	target := s.state.Targets[name]
 	run := &model.RunScheduled{
 		Partition: name, Worker: worker.Name, WorkerUser: worker.User, Attempt: target.FailedAttempts + 1,
-		Job: ready.Job.Info, Parameters: ready.Parameters, Inputs: ready.Inputs, DiscoveredInputs: target.DiscoveredInputs,
+		Job: ready.Job.Info, Parameters: ready.Parameters, Inputs: ready.Inputs, DiscoveredInputs: s.state.ListDiscoveredInputs(target),
 		CheckedPosition: s.state.Position, Background: ready.rank.Background, WantIDsTruncated: len(target.Wants) > maxRecordedWantIDs,
 		OutputWorkers: ready.outputWorkers, OmittedInputs: ready.Omitted, Warning: model.DescribeMixedVersions(ready.Inputs),
 		HeartbeatInterval: api.Duration(s.config.HeartbeatInterval), LeaseTimeout: api.Duration(s.config.LeaseTimeout),
@@ -255,10 +263,12 @@ func (s *Scheduler) scheduleRun(name string, ready *candidate, worker *model.Wor
 		s.failWants(name, "the description of %d inputs exceeds %d bytes", len(run.Inputs), api.MaxEventBytes)
 		return
 	}
-	batch := s.addDecision(newPartitionKey(name))
+	batch := s.addJobDecision(newPartitionKey(name))
 	batch.ScheduleRun(model.NewRunID(s.state.Realm, s.generateID()), run, ready.Head.Version)
 	// This condition fails if the first want is canceled before the run is scheduled.
 	batch.Require(model.KindWant.Stream(s.state.Realm, target.Wants[0].ID), target.Wants[0].Version)
+	batch.Require(model.KindWorker.Stream(s.state.Realm, worker.Name), worker.Version)
+	batch.Require(model.CancelStream(s.state.Realm), s.state.CancelVersion)
 	s.requestOmittedInputs(batch, run)
 	capacity.Reserve(run)
 	s.leases.probeTimes[worker.Name] = s.environment.Monotonic + probeInterval

@@ -1,0 +1,152 @@
+package orchestrator
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+func TestTTLOfAWantForAnotherRealmCountsOnTheRequestersClock(t *testing.T) {
+	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+				site.stopNode()
+				site.settings.Now = func() time.Time { return time.Now().Add(offset) }
+				site.store = buildtest.NewStore(t, "site", site.settings.Now)
+				site.settings.Store = site.store
+				site.startNode()
+				hq := startRealm(t, "hq")
+				isLinkUp := linkRealms(hq, site)
+				site.applyJobs(newJob("a/{n}"))
+				site.startWorker("w", 1)
+				createWant := func(name string) string {
+					return call(t, hq.CreateWant, api.CreateWantRequest{Partition: name, TTL: api.Duration(time.Minute)}).ID
+				}
+				hq.awaitWant(createWant("site/a/1"), api.WantSatisfied)
+
+				isLinkUp.Store(false)
+				id := createWant("site/a/2")
+				advanceTime(2 * time.Minute)
+				isLinkUp.Store(true)
+				hq.awaitWant(id, api.WantExpired)
+				require.Len(t, site.readRuns(), 1)
+			})
+		})
+	}
+}
+
+func TestUnneededWantsForInputsOfACutOffRealmEnd(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
+		hq.applyJobs(newJob("weather/{n}"))
+		site.applyJobs(newJob("forecast", "@hq/weather/{1..400}"))
+		isLinkUp.Store(false)
+		for range 3 {
+			site.awaitWant(call(t, site.CreateWant, api.CreateWantRequest{Partition: "site/forecast", TTL: api.Duration(time.Second)}).ID, api.WantExpired)
+			advanceTime(time.Second)
+		}
+		site.requireIdle()
+		isLinkUp.Store(true)
+		hq.requireIdle()
+		require.Empty(t, hq.readRuns(), "each cancel is in the mirror, although not in the page of its want")
+	})
+}
+
+func TestWantThatWasCanceledDuringACutGetsNoRunDuringTheCatchUp(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		prefix := buildtest.NewStore(t, "hq", time.Now)
+		site.applyJobs(newJob("a"))
+		fleet.isShipping.Store(false)
+		id := hq.createWant("site/a")
+		prefix.Restore(t, hq.store.CreateBackup())
+		call(t, hq.CancelWant, api.CancelRequest{ID: id})
+		advanceTime(time.Second)
+		site.store.UpdateMirror(t, prefix)
+		advanceTime(time.Minute)
+		fleet.isShipping.Store(true)
+		hq.awaitWant(id, api.WantCanceled)
+		require.Empty(t, site.readRuns())
+	})
+}
+
+func TestConsumerIsRebuiltAlthoughItsInputsRealmDoesNotMirrorIt(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		other := startRealm(t, "other")
+		other.store.AddMirror("hq", true)
+		site.mirrorRealm(other, false, nil)
+		other.applyJobs(newJob("weather"))
+		site.applyJobs(newJob("forecast", "@other/weather"))
+		other.startWorker("w", 1)
+		site.startWorker("w", 1)
+		other.build("other/weather")
+		advanceTime(time.Second)
+		site.build("site/forecast")
+		other.setJobDuration(10 * time.Second)
+		call(t, other.CreateTaint, api.CreateTaintRequest{Partition: "other/weather"})
+		site.requireIdle()
+		require.Equal(t, []api.Instance{{Partition: "other/weather", RunID: other.getPartition("other/weather").RunID}}, site.getPartition("site/forecast").Inputs)
+	})
+}
+
+func TestExplanationOfAnotherRealmsWantReportsNoFailureForAnInputThatIsNotMirrored(t *testing.T) {
+	for _, input := range []string{"@other/forecast", "@oth*/forecast"} {
+		t.Run(input, func(t *testing.T) {
+			runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+				other := startRealm(t, "other")
+				linkRealms(hq, other)
+				other.applyJobs(newJob("forecast"))
+				hq.applyJobs(newJob("report", input))
+				id := site.createWant("hq/report")
+				advanceTime(time.Minute)
+				require.Equal(t, api.WantWaiting, site.getWant(id).State)
+				require.Equal(t, []api.BlockerKind{api.BlockerInput, api.BlockerScheduler}, site.listBlockerKinds(id))
+				other.startWorker("w", 1)
+				site.awaitWant(id, api.WantSatisfied)
+			})
+		})
+	}
+}
+
+func TestWantStaysRunningUntilItsDecidedOutcomeIsRecorded(t *testing.T) {
+	for _, expected := range []api.WantState{api.WantFailed, api.WantCanceled} {
+		t.Run(string(expected), func(t *testing.T) {
+			runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+				job := newJob("a")
+				job.MaxAttempts = 1
+				site.applyJobs(job)
+				site.setBehavior(func(*model.RunScheduled) (time.Duration, model.RunOutcome) {
+					return 5 * time.Second, model.NewRunFailure(model.ReasonExitStatus, "injected")
+				})
+				id := hq.createWant("site/a")
+				advanceTime(2 * time.Second)
+				site.stopNode()
+				if expected == api.WantCanceled {
+					call(t, site.CancelRun, api.CancelRequest{ID: hq.getWant(id).RunID})
+				}
+				advanceTime(10 * time.Second)
+				require.Equal(t, api.WantRunning, hq.getWant(id).State)
+				require.Equal(t, api.WantRunning, site.getWant(model.ImportedID("hq", id)).State)
+				site.startNode()
+				hq.awaitWant(id, expected)
+			})
+		})
+	}
+}
+
+func TestWantReflectsALateEventWhoseLineagePassesThroughAnotherRealm(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		hq.applyJobs(newSourceJob("prices", api.JobSource{StreamPrefix: "price/"}), newSiteJob("forecast", "@hq/prices"), newJob("report/{n}", "@site/forecast"))
+		hq.build("hq/report/0")
+		for index := range 2 {
+			hq.appendReading("price/a", "{}")
+			hq.build(fmt.Sprint("hq/report/", index))
+			site.requireRunCount("site/forecast", index+2)
+		}
+	})
+}

@@ -1,0 +1,97 @@
+package orchestrator
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+func TestRebuildDropsADiscoveredInputThatItsJobNoLongerNeeds(t *testing.T) {
+	for _, change := range []string{"input deleted", "job replaced before the taint", "job replaced after the taint"} {
+		t.Run(change, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+				replacement := newJob("report")
+				replacement.Command = []string{"true", "replaced"}
+				site.applyJobs(newJob("legacy"), newJob("report"))
+				site.startWorker("w", 1)
+				site.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+					if run.Partition == "site/report" && len(run.Inputs) == 0 {
+						return time.Second, model.RunOutcome{State: api.RunFailed, Reason: model.ReasonMissingInputs, Missing: []string{"site/legacy"}}
+					}
+					return time.Second, success
+				})
+				site.build("site/report")
+				site.setJobDuration(time.Second)
+				switch change {
+				case "input deleted":
+					call(t, site.DeleteJob, api.JobRequest{Name: "legacy"})
+				case "job replaced before the taint":
+					site.applyJobs(replacement)
+				}
+				call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/legacy"})
+				if change == "job replaced after the taint" {
+					site.applyJobs(replacement)
+				}
+				site.requireIdle()
+				report := site.getPartition("site/report")
+				require.Equal(t, api.PartitionBuilt, report.State)
+				require.Empty(t, report.Inputs)
+			})
+		})
+	}
+}
+
+func TestLaterWantDoesNotEndTheResumptionOfAnEarlierOne(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(newJob("input"), newJob("report", "input"))
+		site.startWorker("w", 1)
+		site.setFailingPartitions("site/input")
+		for _, ttl := range []time.Duration{0, time.Hour} {
+			site.awaitWant(call(t, site.CreateWant, api.CreateWantRequest{Partition: "site/report", TTL: api.Duration(ttl)}).ID, api.WantFailed)
+		}
+		site.setFailingPartitions()
+		site.build("site/input")
+		site.requireIdle()
+		require.Equal(t, api.PartitionBuilt, site.getPartition("site/report").State)
+	})
+}
+
+// offsetStore adds an offset to the cursors of replays, as a realm does after a restore.
+type offsetStore struct{ api.Store }
+
+func (s offsetStore) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	const offset = 1 << 44
+	request.After %= offset
+	page, err := s.Store.ReadEvents(ctx, request)
+	page.Cursor, page.Events = page.Cursor+offset, slices.Clone(page.Events)
+	for index := range page.Events {
+		page.Events[index].Cursor += offset
+	}
+	return page, err
+}
+
+func TestRestoredRealmRecordsOnlyTheSourcePositionsThatItHasExamined(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.settings.Store = offsetStore{site.store}
+		site.restartNode()
+		site.applyJobs(hourlyRollupJob)
+		site.requireIdle()
+		count := site.countEvents()
+		site.requireIdle()
+		require.Equal(t, count, site.countEvents())
+
+		for range 300 {
+			site.appendReading("unrelated", "{}")
+		}
+		site.requireIdle()
+		scanned, _, err := model.ReadLatest[model.SourcesScanned](site.newQuery(t.Context()).reader, model.ScanStream("site"), model.TypeSourcesScanned)
+		require.NoError(t, err)
+		require.Equal(t, api.Position(count+300), scanned.Positions["sensor/"])
+	})
+}
