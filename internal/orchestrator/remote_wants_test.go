@@ -140,7 +140,7 @@ func TestWantStaysRunningUntilItsDecidedOutcomeIsRecorded(t *testing.T) {
 }
 
 func TestWantReflectsALateEventWhoseLineagePassesThroughAnotherRealm(t *testing.T) {
-	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+	runWithHeadquarters(t, func(_ *testing.T, hq, site *testRealm, _ *atomic.Bool) {
 		hq.applyJobs(newSourceJob("prices", api.JobSource{StreamPrefix: "price/"}), newSiteJob("forecast", "@hq/prices"), newJob("report/{n}", "@site/forecast"))
 		hq.build("hq/report/0")
 		for index := range 2 {
