@@ -17,5 +17,7 @@ collision there costs no time.
 
 **Cost.** On a loaded host, in three alternating runs: `BenchmarkHashID` 10.1, 11.2, 10.9 ns before and 42.3, 38.9, 42.3 ns after, twice for
 each event. `BenchmarkApply/batch=256/proposer=false` 1,821, 1,610, 2,029 ns before and 1,677, 2,152, 1,957 ns after, which is within the
-noise. The first start after the upgrade rebuilds the own index, at 595 ns for each event in one run of `BenchmarkLog/rebuild`. Stream names
-and types still use the public hash.
+noise. The first start after the upgrade rebuilds the own index, at 595 ns for each event in one run of `BenchmarkLog/rebuild`.
+
+**The same mistake.** By reading, colliding stream names or event types made a memtable's dictionary quadratic; that was not tried on a
+node. After one probe of more than 400 slots, the dictionary moves to a Go map. `TestCollidingNamesDoNotLengthenProbesWithoutBound` shows it.

@@ -22,17 +22,27 @@ func appendDoubling[T any](items []T, item T) []T {
 	return append(items, item)
 }
 
+const (
+	// maxProbeCount is far above the longest probe for random hashes.
+	maxProbeCount = 400
+	// mapEntryBytes is the memory of an entry of dictionary.idsByName, apart from its name.
+	mapEntryBytes = 64
+)
+
 // nameID numbers the distinct names of a dictionary in order of first use, from 0.
 type nameID uint32
 
 // dictionary holds one name, a stream or a type, for each event of a memtable.
-// Apart from table it is append-only, so a copy is a snapshot. It has no
+// Apart from table and idsByName it is append-only, so a copy is a snapshot. It usually has no
 // pointers for the garbage collector to trace.
 type dictionary struct {
 	// table holds the high half of a name's hash, then its nameID plus 1.
-	table    hashTable
-	names    []byte
-	nameEnds []uint32
+	table hashTable
+	// idsByName replaces table after a probe of more than maxProbeCount slots. The hash of
+	// names is public, so a client can choose thousands that collide. That of a map is secret.
+	idsByName map[string]nameID
+	names     []byte
+	nameEnds  []uint32
 	// eventNames is indexed by the offset of an event in the memtable.
 	eventNames []nameID
 }
@@ -45,13 +55,23 @@ func (d *dictionary) lookupName(id nameID) []byte {
 }
 
 func (d *dictionary) findName(name string, hash uint64) (nameID, bool) {
-	for shard, slot := d.table.locate(hash); shard.slots[slot] != 0; slot = shard.nextSlot(slot) {
+	id, found, _ := d.probeName(name, hash)
+	return id, found
+}
+
+// probeName also returns the count of slots that had other names.
+func (d *dictionary) probeName(name string, hash uint64) (id nameID, found bool, probeCount int) {
+	if d.idsByName != nil {
+		id, found = d.idsByName[name]
+		return id, found, 0
+	}
+	for shard, slot := d.table.locate(hash); shard.slots[slot] != 0; slot, probeCount = shard.nextSlot(slot), probeCount+1 {
 		word := shard.slots[slot]
 		if id := nameID(word) - 1; word>>32 == hash>>32 && string(d.lookupName(id)) == name {
-			return id, true
+			return id, true, probeCount
 		}
 	}
-	return 0, false
+	return 0, false, probeCount
 }
 
 // addEvent records the name of the next event.
@@ -59,7 +79,13 @@ func (d *dictionary) addEvent(id nameID) { d.eventNames = appendDoubling(d.event
 
 // internName returns the ID of name, which it copies if it is new. The next event must then have it.
 func (d *dictionary) internName(name string, hash uint64) nameID {
-	id, found := d.findName(name, hash)
+	id, found, probeCount := d.probeName(name, hash)
+	if probeCount > maxProbeCount {
+		d.idsByName = make(map[string]nameID, len(d.nameEnds))
+		for earlier := range nameID(len(d.nameEnds)) {
+			d.idsByName[string(d.lookupName(earlier))] = earlier
+		}
+	}
 	if !found {
 		id = nameID(len(d.nameEnds))
 		if len(d.names)+len(name) > cap(d.names) {
@@ -67,7 +93,11 @@ func (d *dictionary) internName(name string, hash uint64) nameID {
 		}
 		d.names = append(d.names, name...)
 		d.nameEnds = appendDoubling(d.nameEnds, uint32(len(d.names)))
-		d.table.insert(hash>>32<<32 | uint64(id+1))
+		if d.idsByName != nil {
+			d.idsByName[string(d.lookupName(id))] = id
+		} else {
+			d.table.insert(hash>>32<<32 | uint64(id+1))
+		}
 	}
 	return id
 }
@@ -83,7 +113,11 @@ func (d *dictionary) tryRepeatLastName(name string) bool {
 }
 
 func (d *dictionary) countBytes() int {
-	return 8*d.table.slotCount + cap(d.names) + 4*cap(d.nameEnds) + 4*cap(d.eventNames)
+	byteCount := 8*d.table.slotCount + cap(d.names) + 4*cap(d.nameEnds) + 4*cap(d.eventNames)
+	if d.idsByName != nil {
+		byteCount += mapEntryBytes*len(d.idsByName) + len(d.names)
+	}
+	return byteCount
 }
 
 // sortNames returns all IDs in the byte order of their names.
