@@ -119,6 +119,8 @@ func deleteDiscardedSet(command *cobra.Command, directory discarded.Directory, s
 // appendRepeater sends discarded appends again and counts their outcomes.
 type appendRepeater struct {
 	acceptsAnyVersion bool
+	// refusedStreams are those of the refused appends. Their later appends could match the versions of other events.
+	refusedStreams map[string]bool
 
 	AppendedCount  int `json:"appended"`
 	DuplicateCount int `json:"duplicate"`
@@ -149,6 +151,9 @@ func (r *appendRepeater) repeatAppend(ctx context.Context, store api.Store, part
 	for index, part := range parts {
 		if r.acceptsAnyVersion && !isStateStream(part.Stream) {
 			parts[index].ExpectedVersion = api.AnyVersion
+		} else if r.refusedStreams[part.Stream] {
+			r.recordRefusal(parts, fmt.Errorf("an earlier append of the set to stream %q was refused", part.Stream), refusals)
+			return nil
 		}
 	}
 	results, err := store.Append(ctx, parts...)
@@ -158,12 +163,22 @@ func (r *appendRepeater) repeatAppend(ctx context.Context, store api.Store, part
 	case err == nil:
 		r.AppendedCount++
 	case slices.Contains([]api.Code{api.CodeWrongExpectedVersion, api.CodeEventIDConflict, api.CodeEventIDExpired, api.CodeStreamSealed, api.CodeInvalidArgument}, code):
-		r.RefusedCount++
-		fmt.Fprintln(refusals, "refused:", err)
+		r.recordRefusal(parts, err, refusals)
 	default:
 		return err
 	}
 	return nil
+}
+
+func (r *appendRepeater) recordRefusal(parts []api.StreamAppend, cause error, refusals io.Writer) {
+	r.RefusedCount++
+	fmt.Fprintln(refusals, "refused:", cause)
+	if r.refusedStreams == nil {
+		r.refusedStreams = map[string]bool{}
+	}
+	for _, part := range parts {
+		r.refusedStreams[part.Stream] = true
+	}
 }
 
 // isStateStream reports whether the events of stream are valid only at the version for which they were written.
