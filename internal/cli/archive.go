@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 
@@ -22,17 +21,17 @@ import (
 
 const archiveCacheBytes = 128 << 20
 
-func openArchive(ctx context.Context, url string) (*archive.Reader, []machine.RestorePoint, error) {
+func openArchive(ctx context.Context, url string) ([]machine.RestorePoint, error) {
 	objects, err := objectstore.Open(url)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	reader := archive.NewReader(ctx, archive.ReaderConfig{Store: objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{}), CacheBytes: archiveCacheBytes, ReadsAhead: true})
 	points, err := machine.ListRestorePoints(reader, "")
 	if err == nil && len(points) == 0 {
 		err = fmt.Errorf("%s has no restore point", url)
 	}
-	return reader, points, err
+	return points, err
 }
 
 // restoreFromArchive has the realm that wrote the archive read it. A site needs no access, because this process sends its log.
@@ -64,7 +63,7 @@ func (r *restoration) restoreFromArchive(ctx context.Context, state api.RestoreT
 }
 
 func (r *restoration) openArchivedMirror(ctx context.Context, state api.RestoreTarget, history api.HistoryID) (machine.Manifest, *indexedlog.Log, error) {
-	_, points, err := openArchive(ctx, r.archiveURL)
+	points, err := openArchive(ctx, r.archiveURL)
 	if err != nil {
 		return machine.Manifest{}, nil, err
 	}
@@ -80,11 +79,11 @@ func (r *restoration) openArchivedMirror(ctx context.Context, state api.RestoreT
 }
 
 func verifyArchive(command *cobra.Command, url string) error {
-	reader, points, err := openArchive(command.Context(), url)
+	points, err := openArchive(command.Context(), url)
 	progress := newProgressLine(command)
 	var verifiedBytes int64
 	for _, point := range points {
-		err = errors.Join(err, reader.Verify(command.Context(), point.Logs, math.MaxInt, func(ctx context.Context, byteCount int) error {
+		err = errors.Join(err, point.VerifyHistory(command.Context(), func(ctx context.Context, byteCount int) error {
 			progress.update("verified %d MiB", verifiedBytes>>20)
 			verifiedBytes += int64(byteCount)
 			return ctx.Err()

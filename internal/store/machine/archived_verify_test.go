@@ -1,0 +1,38 @@
+package machine_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/internal/log/archive"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/store/machine"
+)
+
+func TestHistoryIsIntactAfterItsListedPointWasReplaced(t *testing.T) {
+	r := newArchivedRealm(t)
+	reader := archive.NewReader(t.Context(), archive.ReaderConfig{Store: r.objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{})})
+	history, err := r.View().ReadOwnHistory()
+	require.NoError(t, err)
+	skipPacing := func(context.Context, int) error { return nil }
+	writer := archive.NewWriter(archive.WriterConfig{
+		Reader: reader, Realm: "hq", History: history, SegmentBytes: 1, Concurrency: 1,
+		RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: skipPacing,
+	})
+	uploadAndClean := func() {
+		r.Mirror(r.site, r.ReadablePosition("site")+1500)
+		command, err := r.View().UploadToArchive(t.Context(), writer, 0)
+		require.NoError(t, errors.Join(err, writer.Clean(t.Context()), writer.Clean(t.Context())))
+		r.Commit(command)
+	}
+	uploadAndClean()
+	points, err := machine.ListRestorePoints(reader, "hq")
+	require.NoError(t, err)
+	uploadAndClean()
+	require.Error(t, reader.Verify(t.Context(), points[0].Logs, math.MaxInt, skipPacing), "no object of the listed point was deleted")
+	require.NoError(t, points[0].VerifyHistory(t.Context(), skipPacing))
+}
