@@ -21,7 +21,7 @@ func (s *Store) stampDirectory(name string) (directory openDirectory, err error)
 
 func (d openDirectory) checkStamp() error { return vfs.CheckStamp(d.fs, d.path, d.stamp) }
 
-// checkFiles returns vfs.ErrReplaced if the WAL or the directory of a log is no longer the one that a restart would open.
+// checkFiles returns vfs.ErrReplaced if the WAL, the own log or the directory of a log is no longer the one that a restart would open.
 func (s *Store) checkFiles() error {
-	return errors.Join(s.consensus.CheckFiles(), s.ownDirectory.checkStamp(), s.mergeDirectory.checkStamp())
+	return errors.Join(s.consensus.CheckFiles(), s.OwnLog().EventLog().CheckFiles(), s.ownDirectory.checkStamp(), s.mergeDirectory.checkStamp())
 }

@@ -81,6 +81,9 @@ type Log struct {
 	// layoutMutex is held shared while reading segments, and exclusively while
 	// a truncation or a repair changes existing blocks.
 	layoutMutex sync.RWMutex
+	// stampMutex guards stamped, and is held while the log replaces a segment file.
+	stampMutex sync.Mutex
+	stamped    []stampedSegment
 }
 
 // state is an immutable snapshot of a log. Successive states share append-only slices.

@@ -35,6 +35,9 @@ func (l *Log) replaceIfUnreadable(segment Range, offset int64, byteCount int) er
 	if err := l.syncSegment(segment); err != nil {
 		return err
 	}
+	l.stampMutex.Lock()
+	defer l.stampMutex.Unlock()
+	l.stamped = nil
 	_, err = salvageAndReplace(l.fs, path)
 	return err
 }
