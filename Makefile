@@ -11,15 +11,21 @@ build:
 
 # TEST_FLAGS=-race enables the race detector, which needs a C compiler. A simulation has one goroutine and runs without it.
 # -count=1 disables the test cache, which does not see the binary that tests build.
-# The fault suite checks response times, so it does not share the cores with other packages.
+# Package tests use all cores, so the tests on processes follow them. The fault suite checks response times, so it runs alone.
 # The race detector of Go 1.26.8 crashes when two goroutines of a synctest bubble receive from expired timers at once.
 SYNCTEST_ENVIRONMENT := $(if $(filter -race,$(TEST_FLAGS)),GOTOOLCHAIN=go1.27.3)
 .PHONY: test
 test:
-	$(SYNCTEST_ENVIRONMENT) go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v -e /test/simulation -e '/test/fault$$')
+	$(SYNCTEST_ENVIRONMENT) go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./... | grep -v /realmlog/test/)
+	$(SYNCTEST_ENVIRONMENT) go test -count=1 -timeout 60m $(TEST_FLAGS) $$(go list ./test/... | grep -v -e /test/simulation -e '/test/fault$$')
 	go test -count=1 -timeout 60m $(TEST_FLAGS) ./test/fault
 	go test -timeout 60m $(filter-out -race,$(TEST_FLAGS)) ./test/simulation/...
 	for module in $(NESTED_MODULES); do go test -C $$module $(TEST_FLAGS) ./... || exit 1; done
+
+# Runs all packages at once, with twice the fleets. A test can then exceed a timeout, but a wrong answer is still a bug.
+.PHONY: test-overloaded
+test-overloaded:
+	GOMAXPROCS=$$((2 * $$(nproc))) $(SYNCTEST_ENVIRONMENT) go test -count=1 -timeout 0 $(TEST_FLAGS) $$(go list ./... | grep -v /test/simulation)
 
 .PHONY: lint
 lint:

@@ -9,7 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const coresPerFleet = 2
+// coresPerFleet leaves slack for the race detector, so that the suite does not starve its own fleets.
+const coresPerFleet = 3
 
 // slotHolders has the names of the running tests that hold a slot.
 var slotHolders sync.Map

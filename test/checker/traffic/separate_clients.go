@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/fleet"
 )
@@ -12,22 +14,26 @@ import (
 // maxShortAttempts bounds the appends that follow each other because of failures.
 const maxShortAttempts = 4
 
+// maxConcurrentConnects keeps the setup from taking one scheduling delay per client and round trip.
+const maxConcurrentConnects = 16
+
 func (s *Session) connectSeparateClients(local *realm, config client.Config) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	var connections errgroup.Group
+	connections.SetLimit(maxConcurrentConnects)
 	for range s.workload.SeparateClients {
 		opened, err := s.credentials.NewClient(config)
 		if err != nil {
 			return err
 		}
 		local.separateClients = append(local.separateClients, opened)
-		// Connect makes a single attempt, which a loaded host can delay beyond its timeout.
-		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-		err = fleet.Poll(ctx, func() error { return opened.Connect(ctx) })
-		cancel()
-		if err != nil {
-			return err
-		}
+		connections.Go(func() error {
+			// Connect makes a single attempt, which a loaded host can delay beyond its timeout.
+			return fleet.Poll(ctx, func() error { return opened.Connect(ctx) })
+		})
 	}
-	return nil
+	return connections.Wait()
 }
 
 // sendWithShortTimeouts appends again at once after each failure. The group then often repeats a failed append.
