@@ -87,6 +87,7 @@ type Config struct {
 	CheckpointBytes   int64
 	CheckpointEntries int
 	Memory            memory.Budget
+	IsBelowReserve    func() bool
 
 	WAL wal.Options
 }
@@ -143,6 +144,6 @@ func Load(config Config, random *rand.Rand) (*core.Core, *disk.Disk, error) {
 		Formats: config.Formats, Node: config.Node, Members: config.Members, Random: random, Logger: logger,
 		GracePeriod: config.GracePeriod, ClockStepDelay: config.ClockStepDelay, HasLinks: config.HasLinks,
 		CheckpointBytes: config.CheckpointBytes, CheckpointEntries: config.CheckpointEntries, Memory: config.Memory,
-		Deleter: deleter, IsInstallIncomplete: isInstallIncomplete,
+		Deleter: deleter, IsBelowReserve: config.IsBelowReserve, IsInstallIncomplete: isInstallIncomplete,
 	}, stored, machineLost), storage, nil
 }

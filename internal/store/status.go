@@ -34,8 +34,8 @@ func (s *Store) Status() api.Status {
 		// with an earlier view, but with none from before its confirmation.
 		s.readinessTarget.CompareAndSwap(nil, view)
 		err := cmp.Or(s.readinessTarget.Load(), view).CheckMirrorsCaughtUp()
-		status.Ready = err == nil
-		if !status.Ready {
+		status.Ready = err == nil && !current.IsApplyStalled
+		if err != nil {
 			status.Detail = cmp.Or(status.Detail, err.Error())
 		}
 	}

@@ -174,7 +174,7 @@ func (s *Store) openComponents() (err error) {
 		ReadStatus: func() consensus.Status { return s.consensus.Status() },
 	}
 	config := s.config.Consensus
-	config.Memory = s.config.Resources.Memory
+	config.Memory, config.IsBelowReserve = s.config.Resources.Memory, s.reserve.IsFull
 	config.FS, config.Directory = s.config.FS, filepath.Join(s.config.Directory, raftDirectory)
 	config.KeepDropped, config.CheckState = s.keepDropped, s.compareWithLeader
 	config.Realm, config.Node, config.Members = s.config.Realm, s.config.Node, s.config.Members

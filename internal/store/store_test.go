@@ -7,8 +7,10 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -200,6 +202,22 @@ func TestRealmOutlivesTheFullDiskOfItsLeader(t *testing.T) {
 	full.disk.SetCapacity(0)
 	waitForAppendCode(full, "")
 	require.Equal(t, other.replay(api.ReadEventsRequest{}), full.replay(api.ReadEventsRequest{}))
+}
+
+func TestDiskIsFullWhileTheWALGetsENOSPCDespiteFreeBytes(t *testing.T) {
+	t.Parallel()
+	realm := startRealm(t, nil)
+	full := realm.nodes[0]
+	full.disk.SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationWrite && strings.Contains(path, "raft/wal/") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	waitForAppendCode(full, api.CodeDiskFull)
+	require.True(t, full.DiskFull())
+	full.disk.SetHook(nil)
+	waitUntil(t, "the disk has space", func() bool { return !full.DiskFull() })
 }
 
 func TestAppendsAreRefusedAndReadsContinueWhileNoMajorityHasSpace(t *testing.T) {

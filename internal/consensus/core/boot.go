@@ -23,7 +23,7 @@ func (c *Core) advanceRecovery() {
 		c.joinRealm()
 		return
 	}
-	isAbstaining := c.now < c.election.abstainUntil || c.writer.measureWriteAge() > c.config.GracePeriod
+	isAbstaining := c.now < c.election.abstainUntil || c.writer.measureWriteAge() > c.config.GracePeriod || c.hasOutlierDisk()
 	c.recovery.updateImpairment(c.computeFlags(), isAbstaining)
 	c.recovery.learnVoteFloor(c.log.lastEntry())
 	hasAdvanced := c.recovery.advancePhase(c.computeFlags(), c.writer.durableState.Epochs.Get(c.id))

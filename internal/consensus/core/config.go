@@ -37,6 +37,8 @@ type Config struct {
 	Memory memory.Budget
 	// Deleter is nil for a state machine that deletes nothing.
 	Deleter Deleter
+	// IsBelowReserve reports whether the node refuses appends for lack of free space. It must not block; nil means never.
+	IsBelowReserve func() bool
 	// IsInstallIncomplete means that the state machine is in its initial state after ErrInstallIncomplete.
 	IsInstallIncomplete bool
 }
@@ -49,6 +51,9 @@ func (c Config) withDefaults() Config {
 	c.Memory = cmp.Or(c.Memory, memory.DivideMemory(math.MaxInt64, false))
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, c.Memory[memory.RaftCheckpoint])
 	c.CheckpointEntries = cmp.Or(c.CheckpointEntries, 20_000)
+	if c.IsBelowReserve == nil {
+		c.IsBelowReserve = func() bool { return false }
+	}
 	return c
 }
 

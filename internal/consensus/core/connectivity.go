@@ -100,12 +100,3 @@ func (c *Core) resetPartitionBackoff() {
 		c.election.partitionTransferCount = 0
 	}
 }
-
-// isHealthy reports whether the node called name is reachable, confirmed and able to append.
-func (c *Core) isHealthy(name string) bool {
-	flags := c.computeFlags()
-	if target := c.peers.find(name); target != nil {
-		flags = target.flags
-	}
-	return flags == wire.FlagConfirmed && c.peers.isReachable(name)
-}

@@ -208,10 +208,12 @@ func (c *Core) Receive(from string, message wire.Message) {
 	if message.Control != nil {
 		c.receiveControl(sender, message.Header, message.Control)
 	}
-	if !sameRealm || c.raft == nil || !c.recovery.hasCurrentEpochs(sender, message.Header) {
+	if !sameRealm || !c.recovery.hasCurrentEpochs(sender, message.Header) {
 		return
 	}
 	switch {
+	case c.raft == nil:
+		c.answerUnregistered(sender, message.Raft)
 	case message.Raft != nil:
 		c.receiveRaft(sender, message.Header, message.Raft)
 	case message.Forward != nil:

@@ -125,8 +125,8 @@ func (c *Core) drawCampaignDelay() time.Duration {
 			rank++
 		}
 	}
-	if slices.ContainsFunc(c.peers.all, c.peers.reachesMissingVoter) {
-		// In a partial partition, the nodes that reach both sides campaign first.
+	if slices.ContainsFunc(c.peers.all, c.peers.reachesMissingVoter) || c.isTaskStalled() || c.config.IsBelowReserve() {
+		// The nodes that reach both sides of a partial partition, and would keep leadership, campaign first.
 		rank += len(c.log.membership.Members)
 	}
 	// Even the first candidate waits, so that the others have forgotten the leader too.
@@ -184,6 +184,19 @@ func (c *Core) receiveVoteRequest(candidate *peer, request *raftpb.Message) {
 		c.stepRaft(request)
 		return
 	}
+	c.sendAbstention(candidate, request)
+}
+
+// answerUnregistered lets a candidate that would get this node's vote proceed without it. Otherwise a
+// node that restarts more often than it can register would block every election that needs all present voters.
+func (c *Core) answerUnregistered(candidate *peer, request *raftpb.Message) {
+	isVoteRequest := request.GetType() == raftpb.MsgVote || request.GetType() == raftpb.MsgPreVote
+	if isVoteRequest && request.GetTerm() > c.term() && !c.log.lastEntry().After(wire.EntryID{Term: request.GetLogTerm(), Index: request.GetIndex()}) {
+		c.sendAbstention(candidate, request)
+	}
+}
+
+func (c *Core) sendAbstention(candidate *peer, request *raftpb.Message) {
 	responseType := raftpb.MsgVoteResp
 	if request.GetType() == raftpb.MsgPreVote {
 		responseType = raftpb.MsgPreVoteResp

@@ -95,7 +95,7 @@ func (c *Core) startTransfer(reason string, isEligible func(*peer, tracker.Progr
 	var targetMatch uint64
 	c.visitFollowers(func(follower *peer, progress tracker.Progress) {
 		isActive := progress.State == tracker.StateReplicate && c.now-follower.lastMessage < electionTimeout/2
-		if isActive && !progress.IsLearner && progress.Match > targetMatch && c.isHealthy(follower.name) && isEligible(follower, progress) {
+		if isActive && !progress.IsLearner && progress.Match > targetMatch && c.canLead(follower.name) && isEligible(follower, progress) {
 			target, targetMatch = follower, progress.Match
 		}
 	})

@@ -147,8 +147,13 @@ func (c *Core) serveMembershipChange(change wire.Request) *api.Error {
 	if refusal != nil {
 		return refusal
 	}
-	if change.Operation != wire.OperationAdd && !(wire.Membership{Members: members}).HasMajority(c.isHealthy) {
+	resulting := wire.Membership{Members: members}
+	if change.Operation != wire.OperationAdd && !resulting.HasMajority(c.isHealthy) {
 		return api.Errorf(api.CodeFailedPrecondition, "cannot %s node %q: no majority of the resulting voters is healthy", change.Operation, change.Member.Name)
+	}
+	// A realm that already lacks space must still be able to replace its nodes.
+	if current.HasMajority(c.hasSpace) && !resulting.HasMajority(c.hasSpace) {
+		return api.Errorf(api.CodeFailedPrecondition, "cannot %s node %q: no majority of the resulting voters has free disk space", change.Operation, change.Member.Name)
 	}
 	if change.Member.Name == c.config.Node {
 		c.TransferLeadership() // The next leader removes this node without an election timeout.

@@ -37,6 +37,8 @@ type peer struct {
 	lastHeartbeatResponse time.Duration
 	// lastPresent is the time of its last answer without wire.FlagImpaired.
 	lastPresent time.Duration
+	// unregisteredSince is the time of the first of its latest answers with IsUnregistered, which may span several boots.
+	unregisteredSince time.Duration
 	// lastLogChange is when its answers last showed a new boot, a new last index or that it is reachable again.
 	lastLogChange time.Duration
 	// deferredProbe is answered again once the state is durable.
@@ -169,6 +171,9 @@ func (t *peerTable) recordAnswer(sender *peer, header wire.Header, answer *wire.
 	}
 	if !t.isReachable(sender.name) || answer.LastIndex != sender.answer.LastIndex || answer.Nonce != sender.answer.Nonce {
 		sender.lastLogChange = t.now
+	}
+	if sender.answer == nil || !sender.answer.IsUnregistered || t.now-sender.lastAnswer > registrationGracePeriods*t.config.GracePeriod {
+		sender.unregisteredSince = t.now
 	}
 	sender.answer, sender.answerHeader, sender.lastAnswer = answer, header, t.now
 	sender.flags, sender.refused = header.Flags, false

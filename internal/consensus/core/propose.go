@@ -42,6 +42,9 @@ func (c *Core) checkWritable() *api.Error {
 	if slices.ContainsFunc(c.peers.all, isFull) && !c.state.Membership.HasMajority(func(name string) bool { return !isFull(c.peers.find(name)) }) {
 		return api.Errorf(api.CodeDiskFull, "no majority of the realm's nodes has disk space; free space on them")
 	}
+	if c.isApplyStalled() {
+		return c.newUnavailableError()
+	}
 	return c.checkAvailable()
 }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
+// registrationGracePeriods is the count of grace periods with a reachable majority after which an unregistered node is impaired.
+const registrationGracePeriods = 3
+
 type recoveryPhase int
 
 const (
@@ -121,12 +124,21 @@ func (r *recovery) isSufficient(membership wire.Membership, findFlags func(name 
 		flags, included := findFlags(name)
 		return included && flags.Has(wire.FlagConfirmed)
 	}
-	isIncludedOrAbsent := func(name string) bool {
-		voter := r.peers.find(name)
-		return isIncluded(name) || voter != nil && r.now-voter.lastPresent >= max(r.config.GracePeriod, 2*probeInterval)
-	}
+	isIncludedOrAbsent := func(name string) bool { return isIncluded(name) || r.isAbsent(name) }
 	return membership.HasMajority(isConfirmed) || membership.HasAll(isIncluded) ||
 		r.now-r.lastMinority >= r.config.GracePeriod && membership.HasMajority(isUndamaged) && membership.HasAll(isIncludedOrAbsent)
+}
+
+// isAbsent reports whether the peer called name has been silent or impaired for the grace period. A peer in a
+// restart loop never runs long enough to report itself impaired, so its time without a registration counts across boots.
+func (r *recovery) isAbsent(name string) bool {
+	voter, timeout := r.peers.find(name), max(r.config.GracePeriod, 2*probeInterval)
+	if voter == nil {
+		return false
+	}
+	isUnregistered := voter.answer != nil && voter.answer.IsUnregistered
+	return r.now-voter.lastPresent >= timeout ||
+		isUnregistered && r.now-max(voter.unregisteredSince, r.lastMinority) >= registrationGracePeriods*r.config.GracePeriod+timeout
 }
 
 // hasSufficientAnswers reports whether a sufficient set has answered and stores at least epoch for this node.
@@ -154,7 +166,7 @@ func (r *recovery) updateImpairment(localFlags wire.Flags, isAbstaining bool) {
 	if inMinority {
 		r.restartGracePeriod()
 	}
-	r.impaired = inMinority || isAbstaining || r.phase != phaseRegistered && r.now-r.lastMinority > 3*r.config.GracePeriod
+	r.impaired = inMinority || isAbstaining || r.phase != phaseRegistered && r.now-r.lastMinority > registrationGracePeriods*r.config.GracePeriod
 }
 
 // canObtainVote reports whether the node called name is reachable and able to vote. A peer that reaches

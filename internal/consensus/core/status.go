@@ -41,6 +41,7 @@ func (c *Core) Status() Status {
 		RealmID: c.formatRealmID(), Bootstrapped: c.hasRealm(), Confirmed: c.recovery.isConfirmed(), Damaged: c.recovery.isDamaged(),
 		Detail: c.describeUnavailability(), Members: c.status.members, DurableMembers: c.status.durableMembers, Epochs: c.status.epochs,
 		CommitIndex: RaftIndex(c.log.hardState.Commit), AppliedIndex: RaftIndex(c.applier.appliedIndex),
+		IsDiskFull: c.writer.diskFull, IsApplyStalled: c.isApplyStalled(),
 		MeanSyncLatency: c.writer.latency.undecayedValue,
 		SyncLatency:     max(c.writer.latency.value, c.writer.measureWriteAge()), CommitLatency: c.proposals.latency.value,
 		LeaderCommitLatencies: c.status.leaderLatencies,
@@ -145,6 +146,9 @@ func (c *Core) isStalledFollower() bool {
 	return c.writer.measureWriteAge() > stallTimeout && !c.isLeader() && !c.writer.diskFull && c.log.hardState.Commit > c.writer.durableIndex
 }
 
+// isApplyStalled excludes the installation of a snapshot, which may take any time.
+func (c *Core) isApplyStalled() bool { return c.isTaskStalled() && c.applier.install == nil }
+
 // checkAvailable returns nil if the node can serve, or is within leaderWaitTimeout of having been able to.
 func (c *Core) checkAvailable() *api.Error {
 	mayServeSoon := (c.hasRealm() || c.state.Prepared != nil) && c.now-c.lastServing < leaderWaitTimeout
@@ -167,6 +171,8 @@ func (c *Core) describeUnavailability() string {
 		return "the WAL disk is full; free space on it"
 	case c.isStalledFollower():
 		return "the WAL disk is stalled"
+	case c.isApplyStalled():
+		return "the state machine is stalled; it may wait for disk space or for a repair"
 	case c.hasRealm() && c.peers.isOutnumbered():
 		return "more nodes with another realm ID list this node as a member than its realm has voters; stop them, or empty this node's data directory"
 	case c.canServe():

@@ -56,6 +56,10 @@ type Status struct {
 	Confirmed bool
 	// Damaged is true while the node is known to have lost data. It must not answer even stale reads.
 	Damaged bool
+	// IsDiskFull is true while a WAL write waits for space.
+	IsDiskFull bool
+	// IsApplyStalled is true while a task of the state machine has outlasted the requests that wait for it.
+	IsApplyStalled bool
 	// Detail says why the node cannot serve clients; empty if it can.
 	Detail string
 	// Members is the newest committed membership.

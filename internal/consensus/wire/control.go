@@ -56,6 +56,10 @@ type Answer struct {
 	SuffixDamage Damage `json:"suffix_damage,omitempty"`
 	// IsTaskStalled asks the leader for an optional Snapshot.
 	IsTaskStalled bool `json:"is_task_stalled,omitempty"`
+	// IsBelowReserve means that the node refuses appends for lack of free space.
+	IsBelowReserve bool `json:"is_below_reserve,omitempty"`
+	// IsUnregistered means that the node cannot vote before it has registered its boot.
+	IsUnregistered bool `json:"is_unregistered,omitempty"`
 	// InstallIndex is the index of the snapshot that the node is installing.
 	InstallIndex uint64        `json:"install_index,omitempty"`
 	SyncLatency  time.Duration `json:"sync_latency"`

@@ -134,8 +134,9 @@ func (v *View) ListAnnouncedChanges() []string {
 }
 
 // IsChangeAdopted reports whether every reachable node proposes watermarks with member in Quorum.Changing.
+// A node without a quorum proposes none, and may never receive the announcement.
 func (v *View) IsChangeAdopted(member string) bool {
-	return !slices.ContainsFunc(v.Reports, func(report *Report) bool { return !slices.Contains(report.AdoptedChanges, member) })
+	return !slices.ContainsFunc(v.Reports, func(report *Report) bool { return report.HasQuorum && !slices.Contains(report.AdoptedChanges, member) })
 }
 
 // MajorityHolds reports whether a majority durably holds all origins up to their watermarks.

@@ -137,3 +137,13 @@ func TestHighestDurableMarkCoversTheChoiceOfAnUnreachableNode(t *testing.T) {
 	require.Equal(t, makeMark(0, 7), chosen)
 	require.Equal(t, chosen, makeView(reports[1:], 1).FindHighestDurable(site))
 }
+
+func TestChangeOfVotersDoesNotWaitForANodeWithoutAQuorum(t *testing.T) {
+	reports := makeReports(9, 9, 9, 9, 9)
+	for _, report := range reports[:4] {
+		report.AdoptedChanges = []string{"e"}
+	}
+	require.False(t, makeView(reports, 0).IsChangeAdopted("e"))
+	reports[4].HasQuorum = false
+	require.True(t, makeView(reports, 0).IsChangeAdopted("e"))
+}

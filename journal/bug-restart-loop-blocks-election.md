@@ -1,0 +1,17 @@
+# One node in a restart loop, or with a slow disk, held up elections
+
+An independent model tester found both. With one node down and one restarting every 4 s, the three others elected no leader after a restart of theirs.
+And a follower with syncs of 9 s delayed a restart of the four others by 27 s.
+
+**Cause.** Without a confirmed majority, a candidate needs every present voter. The restarting node answered probes, but never ran for the 5 s
+that its registration takes. The slow node counted as impaired only during the last seconds of each write, so it never became absent.
+
+**Fix.** An unregistered node abstains for a candidate whose log and term are not behind its own. That is the check of a vote, so the protection against
+a silent rollback stays. If it has the longer log, its peers count its time without a registration across boots, with the limit that already applied to
+one boot. A node is also impaired while its last write took over 5 s and a majority is four times as fast.
+
+Treating every unregistered node as absent was rejected: it may hold the only copy of a committed entry.
+
+**Tests.** `TestNodeInARestartLoopDoesNotBlockAnElection` and `TestOneSlowDiskDoesNotDelayARestartOfTheOthers` failed before.
+
+**Cost.** Those two kinds of node now count as absent in the [fault bound](../docs/recovery.md#fault-bound). Syncs just below 5 s still delay a restart.

@@ -1,0 +1,112 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/consensus/core"
+	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/test/simulation"
+)
+
+// restartBelowReserve restarts each of nodes with less free space than its reserve.
+func (r *realmTest) restartBelowReserve(nodes ...*simulation.Node) {
+	for _, node := range nodes {
+		node.Kill()
+		node.Config.IsBelowReserve = func() bool { return true }
+		node.Start()
+		r.waitUntilServing(node)
+	}
+	r.RunFor(2 * time.Second)
+}
+
+// runForEachPair calls run with a new realm for each pair of its five nodes, because the order of Raft IDs selects a successor.
+func runForEachPair(t *testing.T, run func(r *realmTest, pair ...*simulation.Node)) {
+	for first := range 5 {
+		for second := range first {
+			r, _, _, _, _, _ := bootstrapFiveNodes(t)
+			run(r, r.realm.Nodes[first], r.realm.Nodes[second])
+		}
+	}
+}
+
+func TestLeadershipNeverMovesToANodeBelowItsReserve(t *testing.T) {
+	runForEachPair(t, func(r *realmTest, pair ...*simulation.Node) {
+		r.restartBelowReserve(pair...)
+		for range 4 {
+			r.realm.FindLeader().Step(func(c *core.Core) { require.True(t, c.TransferLeadership()) })
+			r.RunFor(time.Second)
+			require.NotContains(t, pair, r.realm.FindLeader())
+		}
+	})
+}
+
+func TestRemovalThatLeavesNoMajorityWithSpaceIsRefused(t *testing.T) {
+	r, _, b, c, d, _ := bootstrapFiveNodes(t)
+	r.restartBelowReserve(b, c)
+	require.Equal(t, api.CodeFailedPrecondition, r.changeMembership(wire.OperationRemove, d))
+	require.Empty(t, r.changeMembership(wire.OperationRemove, b))
+}
+
+func TestLeaderIsReplaceableWhileAllNodesAreBelowTheirReserve(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	r.restartBelowReserve(r.bootstrapRealm(3)...)
+	r.addVoters(1)
+	require.Empty(t, r.changeMembership(wire.OperationRemove, r.realm.FindLeader()))
+}
+
+func TestNodesThatCannotApplyReportThatAndGiveUpLeadership(t *testing.T) {
+	runForEachPair(t, func(r *realmTest, pair ...*simulation.Node) {
+		for _, node := range pair {
+			findMachine(node).isBlocked = true
+		}
+		healthy := simulation.ExcludeNodes(r.realm.Nodes, pair...)[0]
+		r.commit(healthy)
+		r.RunFor(20 * time.Second)
+		term := healthy.Status().Term
+		r.RunFor(20 * time.Second)
+		require.Equal(t, term, healthy.Status().Term)
+		for _, node := range pair {
+			require.Contains(t, node.Status().Detail, "state machine is stalled")
+			require.Equal(t, api.CodeUnavailable, api.CodeOf(r.propose(node, 0).err))
+		}
+	})
+}
+
+func TestNodeInARestartLoopDoesNotBlockAnElection(t *testing.T) {
+	for name, hasLongestLog := range map[string]bool{"with an equal log": false, "with an uncommitted entry": true} {
+		t.Run(name, func(t *testing.T) {
+			r, looping, b, c, d, e := bootstrapFiveNodes(t)
+			simulation.CutPower(b, c, d, e)
+			timeout := gracePeriod + 3*time.Second
+			if hasLongestLog {
+				r.propose(looping, 0)
+				r.RunFor(5 * simulation.DefaultSyncLatency)
+				timeout += 4 * gracePeriod
+			}
+			var restart func()
+			restart = func() {
+				looping.Kill()
+				r.After(2*time.Second, looping.Start)
+				r.After(4*time.Second, restart)
+			}
+			restart()
+			simulation.StartNodes(b, c, d)
+			r.realm.WaitUntilServing(timeout, []*simulation.Node{b, c, d})
+		})
+	}
+}
+
+func TestOneSlowDiskDoesNotDelayARestartOfTheOthers(t *testing.T) {
+	r, a, b, c, d, slow := bootstrapFiveNodes(t)
+	slow.SyncLatency = 12 * time.Second
+	r.commit(a)
+	r.RunFor(gracePeriod + time.Second)
+	others := []*simulation.Node{a, b, c, d}
+	simulation.CutPower(others...)
+	simulation.StartNodes(others...)
+	r.realm.WaitUntilServing(gracePeriod+2*time.Second, others)
+}
