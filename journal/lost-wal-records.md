@@ -106,7 +106,8 @@ Each sector of the WAL has a checksum, so a node can tell a torn write, which wa
 | Situation | The node votes for |
 | --- | --- |
 | It still knows the term and index of its last entry | Any node that has that entry. One such peer repairs it, and only a majority without it discards it. |
-| It does not, and a majority is intact | No node |
+| An earlier record is damaged, and the last one is intact | Any node that has its last entry. This floor is never lowered. |
+| It does not know its last entry, and a majority is intact | No node |
 | No majority is intact, and all voters are reachable | The latest log among them |
 | A reachable majority has damaged last records, or has touched files, for 5 s | The latest reachable log |
 

@@ -35,7 +35,7 @@ type process struct {
 	// timerDeadline is the time of the current timer; 0 if there is none.
 	timerDeadline   time.Duration
 	installCanceled bool
-	// wasUndamaged is true once the node has been in its realm without known damage.
+	// wasUndamaged is true once the node has been in its realm without known damage, or with the exact end of its lost log.
 	wasUndamaged bool
 }
 

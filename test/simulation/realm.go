@@ -152,7 +152,7 @@ func (r *Realm) checkStatus(node *Node) {
 	if status.Damaged && !node.DataLost && !node.isJoining {
 		r.Scheduler.Failf("false damage flag: node %s is known damaged although it lost no data", node.Name)
 	}
-	node.process.wasUndamaged = node.process.wasUndamaged || status.Bootstrapped && !status.Damaged
+	node.process.wasUndamaged = node.process.wasUndamaged || status.Bootstrapped && (!status.Damaged || status.HasOnlyVoteFloor)
 	if status.Leader == "" {
 		return
 	}

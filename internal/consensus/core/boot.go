@@ -128,7 +128,7 @@ func (c *Core) setEpoch(id, epoch uint64) {
 
 // markRolledBack records proof that this disk lost writes. A confirmed node has already replaced them.
 func (c *Core) markRolledBack(witness *peer) {
-	if c.recovery.confirmed || c.state.Damage&^wire.SuffixDamage != 0 {
+	if c.recovery.confirmed || c.state.Damage&^wire.SuffixDamage != 0 && !c.recovery.hasOnlyVoteFloor() {
 		return
 	}
 	c.config.Logger.Warn("a peer has seen a later state of this disk; this node votes once it has caught up", "peer", witness.name)

@@ -38,10 +38,10 @@ func (c *Core) Status() Status {
 	c.rebuildMembers()
 	status := Status{
 		State: c.computeNodeState(), Leader: c.findLeaderName(), Term: c.term(),
-		RealmID: c.formatRealmID(), Bootstrapped: c.hasRealm(), Confirmed: c.recovery.isConfirmed(), Damaged: c.recovery.isDamaged(),
+		RealmID: c.formatRealmID(), Bootstrapped: c.hasRealm(), Confirmed: c.recovery.isConfirmed(), Damaged: c.recovery.hasLostData(),
 		Detail: c.describeUnavailability(), Members: c.status.members, DurableMembers: c.status.durableMembers, Epochs: c.status.epochs,
 		CommitIndex: RaftIndex(c.log.hardState.Commit), AppliedIndex: RaftIndex(c.applier.appliedIndex),
-		IsDiskFull: c.writer.diskFull, IsApplyStalled: c.isApplyStalled(),
+		HasOnlyVoteFloor: c.recovery.hasOnlyVoteFloor(), IsDiskFull: c.writer.diskFull, IsApplyStalled: c.isApplyStalled(),
 		MeanSyncLatency: c.writer.latency.undecayedValue,
 		SyncLatency:     max(c.writer.latency.value, c.writer.measureWriteAge()), CommitLatency: c.proposals.latency.value,
 		LeaderCommitLatencies: c.status.leaderLatencies,
@@ -189,7 +189,7 @@ func (c *Core) describeUnavailability() string {
 		return "the data directory may be an old copy, and `members` lists a node that it does not know; start that node, or delete it from `members`"
 	case c.raft == nil:
 		return "the node waits for enough intact peers to register its boot"
-	case c.recovery.isDamaged():
+	case c.recovery.hasLostData():
 		return "the data directory is empty, damaged or an old copy; the node waits to catch up from an intact majority"
 	case c.leader == raft.None:
 		return "no leader is reachable"

@@ -56,6 +56,8 @@ type Status struct {
 	Confirmed bool
 	// Damaged is true while the node is known to have lost data. It must not answer even stale reads.
 	Damaged bool
+	// HasOnlyVoteFloor means that a Damaged node knows the end of its lost log, and votes for logs that reach it.
+	HasOnlyVoteFloor bool
 	// IsDiskFull is true while a WAL write waits for space.
 	IsDiskFull bool
 	// IsApplyStalled is true while a task of the state machine has outlasted the requests that wait for it.

@@ -12,6 +12,9 @@ import (
 // "Protocol-Aware Recovery for Consensus-Based Storage" (Alagappan et al., FAST 2018).
 //
 // The floor comes from the WAL's wire.Summary if that has survived, or else from learnVoteFloor.
+//
+// A node whose WAL was corrupt before its last record has lost its whole log, but keeps that
+// summary as its floor. That floor is never lowered, and the node answers no read until it has caught up.
 
 // findSuffixDamage returns the node's damage, or 0 if it has any for which a vote floor does not suffice.
 func (r *recovery) findSuffixDamage() wire.Damage {
@@ -25,8 +28,16 @@ func (r *recovery) isDamaged() bool {
 	if r.findSuffixDamage() != 0 {
 		return r.voteFloor == nil
 	}
-	return r.state.Damage != 0 || r.machineLost
+	return r.state.Damage != 0 && !r.hasOnlyVoteFloor() || r.machineLost
 }
+
+// hasOnlyVoteFloor reports whether the node has lost its log, but knows where that ended.
+func (r *recovery) hasOnlyVoteFloor() bool {
+	return r.state.Damage == wire.DamageCorrupt && r.state.VoteFloor != nil
+}
+
+// hasLostData is also true for a node that may vote, but must not answer stale reads.
+func (r *recovery) hasLostData() bool { return r.isDamaged() || r.hasOnlyVoteFloor() }
 
 // canVoteFor reports whether a log that ends with last has every entry that this node may have lost.
 func (r *recovery) canVoteFor(last wire.EntryID) bool {

@@ -79,14 +79,18 @@ func Open(options Options) (*Disk, *wire.Record, error) {
 	}
 	stored, err := d.replayWAL()
 	lost := errors.Is(err, bincodec.ErrCorrupt)
+	var salvaged *wire.Record
 	if lost {
-		options.Logger.Error("the WAL is damaged; this node votes once it has caught up from its peers", "error", err)
+		salvaged = d.salvageState()
+		options.Logger.Error("the WAL is damaged; this node catches up from its peers", "has_vote_floor", salvaged != nil, "error", err)
 		stored, err = d.replaceWAL()
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	if stored.State == nil {
+	if salvaged != nil {
+		stored, err = salvaged, d.Write(salvaged)
+	} else if stored.State == nil {
 		// The identity file is created after the first record, so with that file an empty WAL has lost records.
 		err = d.writeFirstRecord(stored, lost || identity != identityMissing)
 	}

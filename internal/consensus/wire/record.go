@@ -45,7 +45,7 @@ type State struct {
 	// Prepared is the bootstrap that this empty node has agreed to.
 	Prepared *Bootstrap `json:"prepared,omitempty"`
 	Damage   Damage     `json:"damage,omitempty"`
-	// VoteFloor is the last entry of the log before DamageTail, if it is known.
+	// VoteFloor is the last entry of the log before DamageTail or DamageCorrupt, if it is known.
 	VoteFloor *EntryID `json:"vote_floor,omitempty"`
 	// LastEntry is the end of the log after the record with this State, and reveals a deleted WAL file. Package disk sets it.
 	LastEntry EntryID `json:"last_entry,omitzero"`

@@ -90,15 +90,15 @@ func decodeRecord(data []byte, kind framing) (sequence Sequence, payload []byte,
 	return Sequence(binary.LittleEndian.Uint64(data[saltBytes+4:])), data[recordHeaderBytes:end:end], true
 }
 
-// findRecord returns the first valid record that starts anywhere in data.
-func findRecord(data []byte, kind framing) (sequence Sequence, payload []byte, found bool) {
+// findRecord returns the first valid record that starts anywhere in data, and the data after it.
+func findRecord(data []byte, kind framing) (sequence Sequence, payload, rest []byte, found bool) {
 	for {
 		offset := bytes.Index(data, kind.prefix[:])
 		if offset < 0 {
-			return 0, nil, false
+			return 0, nil, nil, false
 		}
 		if sequence, payload, valid := decodeRecord(data[offset:], kind); valid {
-			return sequence, payload, true
+			return sequence, payload, data[offset+recordHeaderBytes+len(payload):], true
 		}
 		data = data[offset+1:]
 	}

@@ -31,6 +31,12 @@ type scannedFile struct {
 	laterSummary  []byte
 }
 
+func parseFileName(name string) (number uint64, isLogFile bool) {
+	stem, hasSuffix := strings.CutSuffix(name, fileSuffix)
+	number, err := strconv.ParseUint(stem, 16, 64)
+	return number, hasSuffix && err == nil
+}
+
 // listFileNumbers returns the numbers of the log's files in order, and deletes free files.
 func (l *Log) listFileNumbers() (numbers []uint64, err error) {
 	if err := l.fs.MkdirAll(l.directory); err != nil {
@@ -46,9 +52,8 @@ func (l *Log) listFileNumbers() (numbers []uint64, err error) {
 				return nil, err
 			}
 		}
-		stem, hasSuffix := strings.CutSuffix(name, fileSuffix)
-		number, err := strconv.ParseUint(stem, 16, 64)
-		if !hasSuffix || err != nil {
+		number, isLogFile := parseFileName(name)
+		if !isLogFile {
 			continue
 		}
 		if len(numbers) > 0 && number != numbers[len(numbers)-1]+1 {
@@ -131,7 +136,7 @@ func (l *Log) scanFile(number uint64, visit func(Sequence, []byte) error) (file 
 		lastOffset, offset = offset, offset+recordHeaderBytes+len(payload)
 		l.lastSequence, file.offset = sequence, int64(offset)
 	}
-	if _, _, found := findRecord(content[offset:], file.salt.recordFraming()); found {
+	if _, _, _, found := findRecord(content[offset:], file.salt.recordFraming()); found {
 		return file, fmt.Errorf("%w: a valid record follows the invalid record at offset %d", bincodec.ErrCorrupt, offset)
 	}
 	// One more sector is included, for openFile.precedingChecksum.
@@ -148,7 +153,7 @@ func (f *scannedFile) inspectTail(tail []byte, hasInvalidSector bool) {
 	if f.hasTrailer {
 		return
 	}
-	f.laterSequence, f.laterSummary, _ = findRecord(tail, f.salt.trailerFraming())
+	f.laterSequence, f.laterSummary, _, _ = findRecord(tail, f.salt.trailerFraming())
 	f.hasDamagedTail, f.hasRecordRemains = hasInvalidSector, f.laterSequence != 0 || bytes.HasPrefix(tail, f.salt[:])
 }
 
