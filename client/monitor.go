@@ -163,6 +163,8 @@ func (m *monitor) askWitness() {
 	}
 	m.witness = answer.node
 	switch {
+	case m.minStay > 0 && answer.status.Node == current.loadName():
+		m.witness = nil // It is the same member at another address.
 	case m.minStay > 0:
 		m.nextStay = m.minStay
 		m.leaveNode(answer.node)

@@ -172,7 +172,10 @@ func (r *router) selectNode(current *session) bool {
 	switch {
 	case err != nil && idleTime > maxIdleTime:
 		current.cancel()
-	case err == nil && best.node != current.node && (best.isLeader() || idleTime > fallbackIdleTime || best.isReady() && !current.node.isReady.Load()):
+	case err != nil || best.node == current.node:
+	case best.status.Node == current.node.loadName() && idleTime <= fallbackIdleTime:
+		// Another address of the same member has answered sooner, because no transfer delays its probes.
+	case best.isLeader() || idleTime > fallbackIdleTime || best.isReady() && !current.node.isReady.Load():
 		timeout := drainTimeout
 		if isSilent && idleTime > lateAnswerTimeout {
 			timeout = 0

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/protoconv"
@@ -55,7 +56,7 @@ type appendStream struct {
 	resultSlots *semaphore.Weighted
 	client      *budget.Client
 	results     *budget.Reservation
-	// outcomesReady is signaled when outcomes becomes non-empty.
+	// outcomesReady is signaled when outcomes becomes non-empty, and during a slow upload.
 	outcomesReady chan struct{}
 	// nextSequence belongs to the receiver.
 	nextSequence uint64
@@ -186,7 +187,8 @@ type requestScratch struct {
 var scratchPool = sync.Pool{New: func() any { return new(requestScratch) }}
 
 func (s *appendStream) receiveBatches() error {
-	for message := new(rawMessage); ; {
+	// The probes of a client on a slow link queue behind its upload, so an empty batch shows that this node is alive.
+	for message := (&rawMessage{reportProgress: func() { notify.Signal(s.outcomesReady) }}); ; {
 		if err := s.receiveBatch(message); err != nil {
 			return err
 		}

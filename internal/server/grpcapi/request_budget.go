@@ -18,6 +18,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/protoconv"
 )
@@ -27,6 +28,8 @@ const (
 	reservationTimeout = 2 * time.Minute
 	// stallTimeout ends it earlier if its client sends nothing while the call receives.
 	stallTimeout = 10 * time.Second
+	// progressInterval is well below the time after which a client takes a node that sends nothing for failed.
+	progressInterval = time.Second
 	// maxDiscardedBytes bounds what is read, in chunks of discardedChunkBytes, of a client stream that is already refused.
 	maxDiscardedBytes   = 4 * api.MaxAppendBytes
 	discardedChunkBytes = 16 << 10
@@ -121,6 +124,8 @@ const (
 type rawMessage struct {
 	data        mem.BufferSlice
 	reservation *budget.Reservation
+	// reportProgress, unless it is nil, is called once per progressInterval in which bytes of a large message arrive.
+	reportProgress func()
 }
 
 // ContinuedMessage receives Message in a bidirectional call whose handler still holds RetainedBytes of
@@ -204,8 +209,13 @@ func (r *receiver) receiveMessage(message any) error {
 	if isContinued {
 		message = continued.Message
 	}
-	data, err := r.readMessage(continued.RetainedBytes)
-	if raw, isRaw := message.(*rawMessage); isRaw {
+	raw, isRaw := message.(*rawMessage)
+	var reportProgress func()
+	if isRaw {
+		reportProgress = raw.reportProgress
+	}
+	data, err := r.readMessage(continued.RetainedBytes, reportProgress)
+	if isRaw {
 		raw.data, raw.reservation = data, r.request.TakeReservation()
 		return err
 	}
@@ -245,7 +255,7 @@ func (r *receiver) retainBytes(byteCount int) error {
 	return r.reserveBytes(0)
 }
 
-func (r *receiver) readMessage(retainedBytes int) (mem.BufferSlice, error) {
+func (r *receiver) readMessage(retainedBytes int, reportProgress func()) (mem.BufferSlice, error) {
 	if r.use == independentMessages {
 		if err := r.retainBytes(retainedBytes); err != nil {
 			return nil, err
@@ -263,6 +273,9 @@ func (r *receiver) readMessage(retainedBytes int) (mem.BufferSlice, error) {
 		return nil, err
 	}
 	defer r.startRead()()
+	if reportProgress != nil && byteCount > budget.FreeRequestBytes && r.request.Client != nil {
+		defer r.startProgressReports(reportProgress)()
+	}
 	data, err := r.reader.Read(byteCount)
 	if err != nil {
 		return nil, status.Errorf(codes.Unavailable, "a message of %d bytes is incomplete: %v", byteCount, err)
@@ -271,6 +284,22 @@ func (r *receiver) readMessage(retainedBytes int) (mem.BufferSlice, error) {
 		err = r.readEndOfInput()
 	}
 	return data, err
+}
+
+// startProgressReports starts a goroutine only for a read that lasts a progressInterval.
+func (r *receiver) startProgressReports(reportProgress func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(progressInterval, func() {
+		for err := ctx.Err(); err == nil; err = notify.Sleep(ctx, progressInterval) {
+			if r.request.Client.MeasureSilence() < progressInterval {
+				reportProgress()
+			}
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // readEndOfInput ensures that the window of the call stays empty, because no reservation covers it while the handler runs.
