@@ -52,7 +52,7 @@ func (c *Client) ReadEvents(ctx context.Context, request api.ReadEventsRequest) 
 		return api.EventPage{}, err
 	}
 	page := convertEventPage(reply, &request.Filter)
-	c.histories.recordEvents(page.Events)
+	c.histories.recordEvents(page.Events, &request.Filter)
 	return page, nil
 }
 

@@ -18,7 +18,7 @@ import (
 func (c *Client) StreamEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.EventPage, error] {
 	return func(yield func(api.EventPage, error) bool) {
 		for page, err := range replay.ReadPages(ctx, replaySource{&c.hedger, c.router}, c.openEventPages, request) {
-			c.histories.recordEvents(page.Events)
+			c.histories.recordEvents(page.Events, &request.Filter)
 			if !yield(page, err) {
 				return
 			}
