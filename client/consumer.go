@@ -17,6 +17,8 @@ const (
 	cursorEventType = consumergroup.CursorEventType
 	// cursorSaveInterval bounds the rate of a consumer's cursor events.
 	cursorSaveInterval = time.Second
+	// overlapMargin covers the difference between the realm clocks of two nodes.
+	overlapMargin = time.Second
 )
 
 // processedEvent identifies an acknowledged event.
@@ -40,6 +42,12 @@ type savedCursor struct {
 	Since time.Time `json:"since,omitzero"`
 }
 
+// saveMetadata is the metadata of a cursor event.
+type saveMetadata struct {
+	// CreatedAt is a lower bound of the realm time at which its process was alive.
+	CreatedAt time.Time `json:"created_at,omitzero"`
+}
+
 func (s savedCursor) hasSameSelection(other savedCursor) bool {
 	return s.Realm == other.Realm && s.StreamPrefix == other.StreamPrefix && slices.Equal(s.Origins, other.Origins) && slices.Equal(s.Types, other.Types)
 }
@@ -53,11 +61,14 @@ func (s savedCursor) hasSameSelection(other savedCursor) bool {
 //
 // A save is conditional on the stream's version, which stops one of two processes
 // with the same name. It also means that of all saves of killed predecessors, at most
-// one commits after OpenConsumer. So only the first save may overwrite another, and only one.
+// one commits after OpenConsumer. So only the first save may overwrite another, and only one,
+// which its process has created before this one started.
 type Consumer struct {
 	store   api.Store
 	stream  string
 	request api.ReadEventsRequest
+	// openedAt is the realm time at openedLocally. It is zero if the node reports none.
+	openedAt, openedLocally time.Time
 
 	tracker      tokenTracker
 	acknowledged atomic.Pointer[processedEvent]
@@ -73,6 +84,8 @@ type Consumer struct {
 	version, loadedVersion api.Version
 	// history is the one in which version is valid.
 	history api.HistoryID
+	// hasStoredCursor is true if the replay starts at a saved cursor, so all events before it have been processed.
+	hasStoredCursor bool
 	// pending is the save whose outcome is not known yet.
 	pending *pendingSave
 }
@@ -106,6 +119,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 	}
 	c := &Consumer{
 		store: store, stream: status.Realm + "/" + api.ConsumerStreamPrefix + name, request: request,
+		openedAt: status.Clock.Time, openedLocally: time.Now(),
 		saved: savedCursor{
 			processedEvent: processedEvent{Cursor: request.After}, Realm: request.Realm, Since: request.Filter.Since,
 			StreamPrefix: request.Filter.StreamPrefix, Types: slices.Sorted(slices.Values(request.Filter.Types)),
@@ -132,7 +146,8 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 
 // lastSave is the last event of a consumer's stream.
 type lastSave struct {
-	value savedCursor
+	value    savedCursor
+	metadata saveMetadata
 	// version is api.NoStream if there is none.
 	version  api.Version
 	position api.Position
@@ -153,6 +168,7 @@ func (c *Consumer) readLastSave(ctx context.Context) (lastSave, error) {
 	if event.Type != cursorEventType || json.Unmarshal(event.Data, &last.value) != nil {
 		return last, api.Errorf(api.CodeFailedPrecondition, "version %d of stream %q is not a valid %s event", event.Version, c.stream, cursorEventType)
 	}
+	_ = json.Unmarshal(event.Metadata, &last.metadata) // A save need not have any.
 	return last, nil
 }
 
@@ -181,7 +197,7 @@ func (c *Consumer) loadCursor(ctx context.Context) error {
 	if stored.Cursor == 0 {
 		return c.establishSince(ctx, stored)
 	}
-	c.saved = stored
+	c.saved, c.hasStoredCursor = stored, true
 	c.request.After, c.request.History, c.request.Token = stored.Cursor, 0, stored.Token
 	if stored.Token == "" {
 		return c.verifyBareCursor(ctx)
@@ -293,9 +309,14 @@ func (c *Consumer) appendSave(ctx context.Context, save pendingSave) error {
 	if err != nil {
 		return err
 	}
+	var metadata []byte
+	if !c.openedAt.IsZero() {
+		// A retry may differ in its metadata.
+		metadata, _ = json.Marshal(saveMetadata{c.openedAt.Add(time.Since(c.openedLocally))}) // A realm time is valid.
+	}
 	results, err := c.store.Append(ctx, api.StreamAppend{
 		Stream: c.stream, ExpectedVersion: c.version, ExpectedHistory: c.history,
-		Events: []api.NewEvent{{ID: save.eventID, Type: cursorEventType, Data: data}},
+		Events: []api.NewEvent{{ID: save.eventID, Type: cursorEventType, Data: data, Metadata: metadata}},
 	})
 	if err == nil {
 		c.version, c.history = results[0].LastVersion, results[0].History
@@ -304,7 +325,7 @@ func (c *Consumer) appendSave(ctx context.Context, save pendingSave) error {
 }
 
 // skipLateSave advances the expected version past a save that may be a killed predecessor's,
-// provided that this consumer delivers every event that follows its cursor.
+// provided that this consumer delivers every event that follows its cursor and has not been processed.
 func (c *Consumer) skipLateSave(ctx context.Context) error {
 	if c.version == c.loadedVersion {
 		last, err := c.readLastSave(ctx)
@@ -312,7 +333,9 @@ func (c *Consumer) skipLateSave(ctx context.Context) error {
 			return err
 		}
 		late, version := last.value, last.version
-		if version == c.version+1 && late.hasSameSelection(c.saved) && late.Cursor >= c.saved.Cursor && !late.Since.Before(c.saved.Since) {
+		isOverlapping := !c.openedAt.IsZero() && last.metadata.CreatedAt.After(c.openedAt.Add(overlapMargin))
+		skipsNoEvent := late.hasSameSelection(c.saved) && (c.hasStoredCursor || late.Cursor >= c.saved.Cursor) && !late.Since.Before(c.saved.Since)
+		if version == c.version+1 && skipsNoEvent && !isOverlapping {
 			c.version = version
 			return nil
 		}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -241,5 +242,102 @@ func TestConfirmationOfARestoreSucceedsAfterALateSaveOfAnEarlierAttempt(t *testi
 		require.NoError(t, err)
 		require.NoError(t, confirmed.Close())
 		require.Equal(t, []string{"b"}, f.openConsumer(selectReadings()).eventIDs)
+	})
+}
+
+func TestConsumerContinuesAfterALateSaveWithALowerCursor(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		f.appendReadings("a", "b", "c")
+		first, second := f.openConsumer(selectReadings()), f.openConsumer(selectReadings())
+		first.events = first.events[1:]
+		first.acknowledgeNext()
+		// The second process passes the save of the first, and is killed while it repeats its own.
+		var commitLateSave func() ([]api.AppendResult, error)
+		f.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+			if appends[0].ExpectedVersion == api.NoStream {
+				return commit()
+			}
+			commitLateSave = commit
+			return nil, api.Errorf(api.CodeOutcomeUnknown, "injected timeout")
+		})
+		second.acknowledgeNext()
+		require.Error(t, second.Close())
+		f.store.Intercept(nil)
+
+		third := f.openConsumer(selectReadings())
+		_, err := commitLateSave()
+		require.NoError(t, err)
+		third.acknowledgeNext()
+		require.NoError(t, third.Close())
+		require.Empty(t, f.openConsumer(selectReadings()).eventIDs)
+	})
+}
+
+// clockedStore adds a realm clock to the status.
+type clockedStore struct{ api.Store }
+
+func (s clockedStore) Status(ctx context.Context) (api.Status, error) {
+	status, err := s.Store.Status(ctx)
+	status.Clock.Time = time.Now().Add(time.Hour)
+	return status, err
+}
+
+func TestConsumerStopsAfterOneSaveThatWasMadeSinceItsStart(t *testing.T) {
+	for _, isOverlapping := range []bool{false, true} {
+		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+			openConsumer := func() *testConsumer {
+				opened, err := client.OpenConsumer(t.Context(), clockedStore{f.store}, "warehouse", selectReadings())
+				require.NoError(t, err)
+				return &testConsumer{Consumer: opened, events: []api.Event{{Cursor: 1}}}
+			}
+			first, second := openConsumer(), (*testConsumer)(nil)
+			if isOverlapping {
+				second = openConsumer()
+				time.Sleep(time.Minute)
+				first.acknowledgeNext()
+				require.NoError(t, first.Close())
+			} else {
+				time.Sleep(time.Minute)
+				commitLateSave := f.killDuringSave(first)
+				second = openConsumer()
+				time.Sleep(time.Minute)
+				commitLateSave()
+			}
+			second.acknowledgeNext()
+			require.Equal(t, isOverlapping, second.Close() != nil)
+		})
+	}
+}
+
+// filteredCopyStore refuses a position with a history, as a restored site does for its filtered copy.
+type filteredCopyStore struct{ api.Store }
+
+func (s filteredCopyStore) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	if request.After > 0 && request.Token == "" && request.History != api.CurrentHistory {
+		return api.EventPage{}, api.Errorf(api.CodeFailedPrecondition, "the position may be of another copy")
+	}
+	return s.Store.ReadEvents(ctx, request)
+}
+
+func TestConsumerContinuesAnOldSaveWithTheTokenOfItsEvent(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		f.appendReadings("a", "b")
+		request := selectReadings()
+		request.Realm = "hq"
+		page, err := f.store.ReadEvents(t.Context(), request)
+		require.NoError(t, err)
+		data := fmt.Appendf(nil, `{"cursor":%d,"event_time":%q,"realm":"hq","types":["Reading"]}`, page.Events[0].Cursor, page.Events[0].Time.Format(time.RFC3339Nano))
+		_, err = f.store.Append(t.Context(), api.StreamAppend{
+			Stream: "hq/consumer/warehouse", ExpectedVersion: api.NoStream, Events: []api.NewEvent{{ID: "1", Type: "ConsumerCursorSaved", Data: data}},
+		})
+		require.NoError(t, err)
+		consumer, err := client.OpenConsumer(t.Context(), filteredCopyStore{f.store}, "warehouse", request)
+		require.NoError(t, err)
+		defer consumer.Close()
+		for page, err := range consumer.ReadPages(t.Context()) {
+			require.NoError(t, err)
+			require.Len(t, page.Events, 1)
+			require.Equal(t, "b", page.Events[0].ID)
+		}
 	})
 }

@@ -101,7 +101,10 @@ func (c *Consumer) verifyBareCursor(ctx context.Context) error {
 		return api.Errorf(api.CodeFailedPrecondition, "cursor %d in %q belongs to another history, which a restore or `realmlog fork resolve` has replaced; "+
 			"start a consumer with another name before the point of the fork", c.saved.Cursor, c.stream)
 	}
-	if c.saved.Realm != "" {
+	if c.saved.Realm != "" && page.Token != "" && page.Events[0].Position == api.Position(c.saved.Cursor) {
+		// A restored site refuses the bare position, which may be of another filtered copy.
+		c.request.After, c.request.Token = page.Cursor, page.Token
+	} else if c.saved.Realm != "" {
 		c.request.History = page.Events[0].History
 	}
 	return nil

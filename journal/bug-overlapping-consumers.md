@@ -1,0 +1,24 @@
+# Two overlapping consumers both succeeded, and late saves stopped a successor
+
+An independent model tester found it. Two processes with one name each saved once, printed the same events and exited with 0. In another
+case, the late saves of two killed processes stopped the only live one.
+
+## Cause
+
+A process took any single save since its start for the late one of a killed predecessor, but only if that cursor was not below its own.
+
+## Fix
+
+Each save carries the realm time at which it was sent. One that was sent over 1 s after a process started shows that its sender was alive,
+and stops that process. A lower cursor is accepted if the process itself started from a saved cursor.
+
+A claim that is appended at the start would also stop two processes whose only saves fall within that second. It was rejected because every
+run would then append an event, and could deliver none while the realm refuses appends.
+
+## Test
+
+`TestConsumerStopsAfterOneSaveThatWasMadeSinceItsStart` and `TestConsumerContinuesAfterALateSaveWithALowerCursor` in `client`.
+
+## Cost
+
+About 50 bytes of metadata per save.
