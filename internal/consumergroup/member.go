@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"maps"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +34,7 @@ type Options struct {
 	ReuseBuffers bool
 	// LoadTokens, unless it is nil, returns the Page.Tokens that the application has stored with its results. They replace
 	// the group's saved tokens whenever the member starts to read. A shard without an entry starts at the beginning.
+	// A call for all shards may precede the one for those of the member.
 	LoadTokens func(ctx context.Context, shardIndexes []int) (map[int]api.Token, error)
 }
 
@@ -48,12 +47,12 @@ type Page struct {
 	reader           *reader
 }
 
-// Tokens returns, by shard index, the tokens that resume the member's shards after the page.
+// Tokens returns, by shard index, the tokens that resume the member's shards after the page. Only LoadTokens accepts them.
 func (p Page) Tokens() map[int]api.Token {
 	tokens, reached := map[int]api.Token{}, decodeToken(p.token)
 	for _, index := range p.reader.indexes {
 		start := p.reader.starts[index]
-		tokens[index] = advanceToken(start.token, reached, start.origins)
+		tokens[index] = p.reader.layout + layoutSeparator + advanceToken(start.token, reached, start.origins)
 	}
 	return tokens
 }
@@ -167,15 +166,14 @@ func (m *Member) updateSession(change func()) {
 func (m *Member) openReader(ctx context.Context, current *session) (*reader, error) {
 	start, indexes := current.state.clone(), current.state.listShards(m.id)
 	if m.options.LoadTokens != nil {
-		tokens, err := m.options.LoadTokens(ctx, slices.Clone(indexes))
-		for _, index := range indexes {
-			_, decodeErr := history.DecodeToken(tokens[index])
-			err, start.shards[index].Token = cmp.Or(err, decodeErr), tokens[index]
-		}
+		tokens, err := m.loadStartTokens(ctx, &start, indexes)
 		if err != nil {
 			return nil, err
 		}
-		m.updateSession(func() { current.loadedTokens = maps.Clone(tokens) })
+		for _, index := range indexes {
+			start.shards[index].Token = tokens[index]
+		}
+		m.updateSession(func() { current.loadedTokens = tokens })
 	}
 	opened := newReader(&start, indexes)
 	opened.request.Wait, opened.request.Limit, opened.request.ReuseBuffers = m.options.Wait, m.options.Limit, m.options.ReuseBuffers
@@ -195,10 +193,12 @@ func (m *Member) deliverSession(ctx context.Context, current *session, yield fun
 	if len(opened.indexes) > 0 {
 		var eventCount uint64
 		for page, err := range api.ReplayPages(ctx, m.store, opened.request) {
+			if err == nil {
+				err = opened.selectEvents(ctx, m.store, &page)
+			}
 			if err != nil {
 				return false, err
 			}
-			opened.selectEvents(&page)
 			if err := m.changed.WaitUntil(ctx, func() bool { return m.admitPage(current, &page, opened.skipCount) }); err != nil {
 				return false, err
 			}

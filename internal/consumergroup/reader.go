@@ -3,6 +3,7 @@ package consumergroup
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -24,12 +25,15 @@ const probePageEvents = 100
 type reader struct {
 	// version is that of the state from which the reader was created.
 	version api.Version
+	layout  api.Token
 	indexes []int
 	// starts has an entry for each shard of the group, which is nil unless the reader has it.
 	starts []*shardStart
-	// request continues after the last page of selectEvents. It and skipCount are the only mutable fields.
+	// request continues after the last page of selectEvents. It and the following are the only mutable fields.
 	request   api.ReadEventsRequest
 	skipCount int
+	// seenHistories has each origin and history of which the reader has had an event, without a position.
+	seenHistories map[history.Point]bool
 }
 
 type shardStart struct {
@@ -39,7 +43,7 @@ type shardStart struct {
 }
 
 func newReader(s *state, indexes []int) *reader {
-	r := &reader{version: s.version, indexes: indexes, starts: make([]*shardStart, len(s.shards))}
+	r := &reader{version: s.version, layout: s.formatLayout(), indexes: indexes, starts: make([]*shardStart, len(s.shards)), seenHistories: map[history.Point]bool{}}
 	r.request.Filter, r.request.Limit = s.settings.Filter(), probePageEvents
 	if s.isByOrigin() {
 		r.request.Filter.Origins = s.listOrigins(indexes...)
@@ -82,12 +86,14 @@ func (s *shardStart) coversEvent(event *api.Event, cursorHistory api.HistoryID, 
 }
 
 // selectEvents removes the events of page that the reader does not deliver, and advances the request.
-func (r *reader) selectEvents(page *api.EventPage) {
-	r.request.Advance(*page)
+func (r *reader) selectEvents(ctx context.Context, store api.Store, page *api.EventPage) error {
 	selectedCount, isByStream := 0, len(r.starts[r.indexes[0]].origins) == 0
 	var points [api.MaxGroupShards]history.Point
 	for run := range history.SplitRuns(page.Events) {
 		realm, _ := api.SplitStream(run[0].Stream)
+		if err := r.checkHistory(ctx, store, realm, run[0].History); err != nil {
+			return err
+		}
 		for index := range run {
 			event := &run[index]
 			if isByStream {
@@ -114,6 +120,23 @@ func (r *reader) selectEvents(page *api.EventPage) {
 		r.skipCount += maxUnsavedSkips // The node has examined a whole page without a match.
 	}
 	page.Events = page.Events[:selectedCount]
+	r.request.Advance(*page)
+	return nil
+}
+
+// checkHistory repeats the check of the shards that are ahead of the request, before the first event of realm in
+// history id. A fork that was resolved since the last check would otherwise make them cover new events by their positions.
+func (r *reader) checkHistory(ctx context.Context, store api.Store, realm string, id api.HistoryID) error {
+	if r.seenHistories[history.Point{Realm: realm, History: id}] {
+		return nil
+	}
+	reached := decodeToken(r.request.Token)
+	err := r.checkShards(ctx, store, slices.DeleteFunc(slices.Clone(r.indexes), func(index int) bool {
+		point := r.starts[index].token.FindPoint(realm)
+		return point.History == id || point.Position <= reached.FindPoint(realm).Position
+	}))
+	r.seenHistories[history.Point{Realm: strings.Clone(realm), History: id}] = err == nil
+	return err
 }
 
 // findPending returns the first page that has an event to deliver or, unless the request waits, the empty page at the head.
@@ -121,10 +144,12 @@ func (r *reader) selectEvents(page *api.EventPage) {
 func (r *reader) findPending(ctx context.Context, store api.Store) (api.EventPage, error) {
 	for maxSkipCount := r.skipCount + maxSearchSkips; len(r.indexes) > 0; {
 		page, err := store.ReadEvents(ctx, r.request)
+		if err == nil {
+			err = r.selectEvents(ctx, store, &page)
+		}
 		if err != nil {
 			return api.EventPage{}, err
 		}
-		r.selectEvents(&page)
 		if len(page.Events) > 0 || page.End && !r.request.Wait || r.skipCount >= maxSkipCount {
 			return page, nil
 		}
@@ -137,8 +162,12 @@ func isCaughtUp(found *api.EventPage) bool { return found.End && len(found.Event
 
 // checkStarts fails if a shard has processed a lost event. With api.ShardByStream the request has only the earliest points.
 func (r *reader) checkStarts(ctx context.Context, store api.Store) error {
+	return r.checkShards(ctx, store, r.indexes)
+}
+
+func (r *reader) checkShards(ctx context.Context, store api.Store, indexes []int) error {
 	checked := map[api.Token]bool{r.request.Token: true}
-	for _, index := range r.indexes {
+	for _, index := range indexes {
 		start := r.starts[index]
 		if token := start.token.Encode(); !checked[token] && len(start.origins) == 0 {
 			checked[token] = true
