@@ -128,3 +128,21 @@ func TestSegmentWithSeveralVariablesIsSplitAtItsDateOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOffsetOfATimeVariableFollowsTheCalendarOrFails(t *testing.T) {
+	for _, test := range [][3]string{
+		{"{hour-1}", "10", "09"}, {"{hour+1}", "23", ""}, {"{hour-1}", "00", ""}, {"{minute-15}", "20", "05"}, {"{month+1}", "12", ""},
+		{"{day-1}", "10", "09"}, {"{day-1}", "31", "30"}, {"{day-1}", "01", ""}, {"{day+1}", "28", ""}, {"{day-1}", "100", "99"},
+		{"{day-1}", "20270301", "20270228"}, {"{month-1}", "202701", "202612"}, {"{hour+1}", "2027013123", "2027020100"},
+		{"{date-1}", "20270302", "20270301"}, {"{date-1}", "20270301", ""}, {"{batch-1}", "10", "9"}, {"{batch-1}", "010", "009"},
+	} {
+		name := referenceSyntax.FindStringSubmatch(test[0])[1]
+		shifted, err := Substitute(test[0], map[string]string{name: test[1]})
+		if test[2] == "" {
+			require.ErrorContains(t, err, "has no value", test)
+		} else {
+			require.NoError(t, err, test)
+			require.Equal(t, test[2], shifted, test)
+		}
+	}
+}

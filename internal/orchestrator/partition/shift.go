@@ -27,33 +27,71 @@ func Substitute(template string, values map[string]string) (result string, err e
 			return value
 		}
 		offset, _ := strconv.Atoi(groups[2]) // referenceSyntax admits only numbers.
-		shifted, isValid := shiftValue(value, offset)
+		shifted, isValid := shiftValue(groups[1], value, offset)
 		if !isValid {
-			err = fmt.Errorf("%s has no value for %q, which must be a month, day, hour or minute, or a number that stays at or above 0", reference, value)
+			err = fmt.Errorf("%s has no value for %q, which must be a month, day, hour or minute such as 2027-01-08T09, "+
+				"a part of one that needs no carry, or a number that stays at or above 0", reference, value)
 		}
 		return shifted
 	})
 	return result, err
 }
 
-func shiftValue(value string, offset int) (shifted string, isValid bool) {
+// numericTimeUnits has, by variable name, the forms of a time that look like a number: the compact layout,
+// and two digits from first to last. Above safeLast, it depends on the month whether such a part exists.
+var numericTimeUnits = map[string]struct {
+	layout                string
+	seconds               int64
+	first, last, safeLast int64
+}{
+	"month":  {"200601", 0, 1, 12, 12},
+	"day":    {"20060102", 86400, 1, 31, 28},
+	"hour":   {"2006010215", 3600, 0, 23, 23},
+	"minute": {"200601021504", 60, 0, 59, 59},
+}
+
+func shiftValue(name, value string, offset int) (shifted string, isValid bool) {
 	if number, err := strconv.ParseUint(value, 10, 62); err == nil {
-		width, sum := 0, int64(number)+int64(offset)
-		if value[0] == '0' {
-			width = len(value)
-		}
-		return fmt.Sprintf("%0*d", width, sum), sum >= 0
+		return shiftNumber(name, value, int64(number), offset)
 	}
 	for _, unit := range timeUnits {
-		switch start, err := time.Parse(unit.layout, value); {
-		case err != nil:
-		case unit.seconds == 0:
-			return start.AddDate(0, offset, 0).Format(unit.layout), true
-		default:
-			return time.Unix(start.Unix()+int64(offset)*unit.seconds, 0).UTC().Format(unit.layout), true
+		if shifted, isTime := shiftTime(value, unit.layout, unit.seconds, offset); isTime {
+			return shifted, true
 		}
 	}
 	return "", false
+}
+
+// shiftNumber refuses a result that would be another one if value were a time.
+func shiftNumber(name, value string, number int64, offset int) (shifted string, isValid bool) {
+	width, sum := 0, number+int64(offset)
+	if unit, isTimeName := numericTimeUnits[name]; isTimeName {
+		if len(value) == 2 && unit.first <= number && number <= unit.last {
+			return fmt.Sprintf("%02d", sum), unit.first <= sum && sum <= max(number, unit.safeLast)
+		}
+		if shifted, isTime := shiftTime(value, unit.layout, unit.seconds, offset); isTime {
+			return shifted, true
+		}
+	}
+	if value[0] == '0' {
+		width = len(value)
+	}
+	shifted = fmt.Sprintf("%0*d", width, sum)
+	day := numericTimeUnits["day"]
+	date, isDate := shiftTime(value, day.layout, day.seconds, offset)
+	return shifted, sum >= 0 && (!isDate || value[:2] != "20" || date == shifted)
+}
+
+// shiftTime counts offset in units of seconds, or in months if that is 0.
+func shiftTime(value, layout string, seconds int64, offset int) (shifted string, isTime bool) {
+	switch start, err := time.Parse(layout, value); {
+	case err != nil:
+		return "", false
+	case seconds == 0:
+		return start.AddDate(0, offset, 0).Format(layout), true
+	default:
+		return time.Unix(start.Unix()+int64(offset)*seconds, 0).UTC().Format(layout), true
+	}
 }
 
 // SplitTemplate returns the literal texts of template and the names of the variables between them.
