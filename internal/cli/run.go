@@ -47,6 +47,9 @@ func newRunLogsCommand() *cobra.Command {
 func printRunLogs(command *cobra.Command, builds api.Builds, request api.RunLogsRequest) error {
 	for {
 		logs, err := builds.GetRunLogs(command.Context(), request)
+		if request.Wait && api.IsTransient(err) && command.Context().Err() == nil {
+			continue // The client has already waited for its retry timeout.
+		}
 		if err != nil {
 			return err
 		}

@@ -88,11 +88,11 @@ func (o *Orchestrator) GetRunLogs(ctx context.Context, request api.RunLogsReques
 }
 
 func (q *query) readLogs(realm, id string, from api.Version) (api.RunLogs, error) {
-	_, last, err := q.readEnds(model.KindRun, realm, id)
+	isComplete, err := q.isLogComplete(realm, id)
 	if err != nil {
 		return api.RunLogs{}, err
 	}
-	logs := api.RunLogs{Data: []byte{}, Next: from, End: last.Seal}
+	logs := api.RunLogs{Data: []byte{}, Next: from, End: isComplete}
 	err = q.reader.VisitEvents(model.KindLog.Stream(realm, id), from, func(event api.Event) (bool, error) {
 		if len(logs.Data) > api.MaxRunLogBytes {
 			logs.End = false
@@ -102,6 +102,28 @@ func (q *query) readLogs(realm, id string, from api.Version) (api.RunLogs, error
 		return true, nil
 	})
 	return logs, err
+}
+
+// isLogComplete reports whether the run has ended and its worker has no more output to append. The worker
+// of a revoked run appends its remainder after the seal, and then an empty chunk, unless its lease elapses first.
+func (q *query) isLogComplete(realm, id string) (bool, error) {
+	first, last, err := q.readEnds(model.KindRun, realm, id)
+	if err != nil || !last.Seal {
+		return false, err
+	}
+	outcome, _ := model.DecodeRunOutcome(last)
+	if hasStarted := last.Version > 1; !hasStarted || outcome.ImpliesExit() {
+		return true, nil
+	}
+	scheduled, _ := model.Decode[model.RunScheduled](first) // A malformed run has no lease.
+	if time.Since(last.Time).Abs() >= time.Duration(scheduled.LeaseTimeout) {
+		return true, nil
+	}
+	page, err := q.reader(api.ReadStreamRequest{Stream: model.KindLog.Stream(realm, id), Backward: true, Limit: 1})
+	if api.CodeOf(err) == api.CodeNotFound {
+		return false, nil
+	}
+	return len(page.Events) > 0 && len(page.Events[0].Data) == 0, err
 }
 
 // CancelRun implements api.Builds.
