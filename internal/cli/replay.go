@@ -43,11 +43,7 @@ func newReplayCommand() *cobra.Command {
 					return group.printEvents(ctx, &printer, store, request)
 				}
 				if !command.Flags().Changed("consumer") {
-					err := printer.printReplay(replayInOneOrder(ctx, store, request), func(api.Event) error { return nil })
-					if err == nil && printer.printedCount == 0 {
-						return checkPrefixRealm(ctx, store, request)
-					}
-					return err
+					return printer.printReplay(explainEmptyReplay(ctx, store, request), func(api.Event) error { return nil })
 				}
 				consumer, err := client.OpenConsumer(ctx, store, consumerName, request)
 				if err != nil {
@@ -74,6 +70,24 @@ func newReplayCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("follow", "until")
 	group.addFlags(command)
 	return command
+}
+
+// explainEmptyReplay is replayInOneOrder, followed by the error of checkPrefixRealm if it had no event.
+func explainEmptyReplay(ctx context.Context, store api.Store, request api.ReadEventsRequest) iter.Seq2[api.EventPage, error] {
+	return func(yield func(api.EventPage, error) bool) {
+		isEmpty := true
+		for page, err := range replayInOneOrder(ctx, store, request) {
+			if isEmpty = isEmpty && len(page.Events) == 0; !yield(page, err) || err != nil {
+				return
+			}
+		}
+		if !isEmpty {
+			return
+		}
+		if err := checkPrefixRealm(ctx, store, request); err != nil {
+			yield(api.EventPage{}, err)
+		}
+	}
 }
 
 // checkPrefixRealm explains an empty replay of the merged order whose stream prefix starts with an unknown realm.

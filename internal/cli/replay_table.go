@@ -27,6 +27,10 @@ func (p *eventPrinter) openTable(format string) error {
 	case isFile && term.IsTerminal(int(file.Fd())):
 		return errors.New("--format writes binary data; redirect standard output to a file or a pipe")
 	}
-	p.table = tableFormats[format](output)
+	newWriter := tableFormats[format]
+	if p.follow && format == "arrow" {
+		newWriter = eventtable.NewLiveArrowWriter
+	}
+	p.table = newWriter(output)
 	return nil
 }

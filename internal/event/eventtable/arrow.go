@@ -101,22 +101,44 @@ func WriteArrowEnd(output io.Writer, failure error) error {
 	return cmp.Or(failure, err)
 }
 
-type arrowWriter struct{ output *bufio.Writer }
-
-// NewArrowWriter returns the Writer of an uncompressed Arrow IPC stream.
-func NewArrowWriter(output io.Writer) Writer {
-	buffered := bufio.NewWriter(output)
-	_ = WriteArrowSchema(buffered) // The next Flush returns the error.
-	return arrowWriter{buffered}
+// arrowWriter passes each message to output. Unless it is live, it withholds the last byte until the next message.
+type arrowWriter struct {
+	output   *bufio.Writer
+	isLive   bool
+	withheld []byte
 }
 
-func (w arrowWriter) WriteEvents(events []api.Event) error {
+// NewArrowWriter returns the Writer of an uncompressed Arrow IPC stream. Readers take the end of any
+// message for the end of the stream, so the output ends within one until Finish, also if the process is killed.
+func NewArrowWriter(output io.Writer) Writer { return startArrowStream(output, false) }
+
+// NewLiveArrowWriter is NewArrowWriter for a stream without an end, whose reader needs each batch at once.
+func NewLiveArrowWriter(output io.Writer) Writer { return startArrowStream(output, true) }
+
+func startArrowStream(output io.Writer, isLive bool) Writer {
+	w := &arrowWriter{output: bufio.NewWriter(output), isLive: isLive}
+	_ = WriteArrowSchema(w) // The next Flush returns the error.
+	return w
+}
+
+func (w *arrowWriter) Write(data []byte) (int, error) {
+	if len(data) == 0 || w.isLive {
+		return w.output.Write(data)
+	}
+	_, _ = w.output.Write(w.withheld) // The next Write returns the error.
+	count, err := w.output.Write(data[:len(data)-1])
+	w.withheld = append(w.withheld[:0], data[len(data)-1])
+	return count + 1, err
+}
+
+func (w *arrowWriter) WriteEvents(events []api.Event) error {
 	if len(events) == 0 {
 		return w.output.Flush()
 	}
-	return cmp.Or(WriteArrowBatch(w.output, events), w.output.Flush())
+	return cmp.Or(WriteArrowBatch(w, events), w.output.Flush())
 }
 
-func (w arrowWriter) Finish(failure error) error {
+func (w *arrowWriter) Finish(failure error) error {
+	_, _ = w.output.Write(w.withheld) // Flush returns the error.
 	return cmp.Or(WriteArrowEnd(w.output, failure), w.output.Flush())
 }
