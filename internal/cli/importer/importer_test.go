@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -177,4 +178,12 @@ func TestUnpairedSurrogateInDataIsImported(t *testing.T) {
 	require.Contains(t, events[0], data)
 	_, err = importText(t, `{"specversion":"1.0","source":"/a","id":"\ud83c","type":"T"}`, cloudOptions)
 	require.ErrorContains(t, err, "surrogate")
+}
+
+func TestPipeAppendsTheRowsBeforeAMalformedOne(t *testing.T) {
+	for text, options := range map[string]Options{csvText + "9,10:00\n": csvOptions, cloudEventText + "\n" + cloudEventText[:9] + "]": cloudOptions} {
+		summary, err := Import(t.Context(), make(recordingStore, 10), io.MultiReader(strings.NewReader(text)), options)
+		require.Equal(t, api.CodeInvalidArgument, api.CodeOf(err))
+		require.Equal(t, map[Format]int{FormatCSV: 2, FormatCloudEvents: 1}[options.Format], summary.AppendedCount)
+	}
 }

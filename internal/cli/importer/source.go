@@ -193,10 +193,11 @@ func (s *source) readRecords(visit func(record record, mayBlock bool) error) err
 		}
 		return visitPending()
 	})
-	if err = cmp.Or(visitErr, err); err != nil {
-		return err
+	if visitErr != nil {
+		return visitErr
 	}
-	return visitPending()
+	// The pending lines precede the one that split has refused.
+	return cmp.Or(visitPending(), err)
 }
 
 // visitLines parses lines in parallel, and visits them in order up to the first invalid one.
