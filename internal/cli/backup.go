@@ -81,6 +81,14 @@ func saveBackup(command *cobra.Command, source api.Maintenance, request api.Back
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
+	if !overwrites {
+		// Unlike a hard link, this works on every file system.
+		reservation, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return fmt.Errorf("%w; pass --overwrite to replace a file", err)
+		}
+		_ = reservation.Close() // It is empty.
+	}
 	if err := cmp.Or(os.Rename(file.Name(), path), new(vfs.OS).SyncDir(filepath.Dir(path))); err != nil {
 		return err
 	}
