@@ -13,10 +13,16 @@ import (
 
 // Main runs the command that os.Args names and returns the exit status. The
 // first SIGINT or SIGTERM cancels the command's context; a second one ends the process.
+// SIGHUP only cancels it, because a terminal that closes can send several. Under nohup it stays ignored.
 func Main() int {
 	ctx, stopNotifying := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stopNotifying()
 	context.AfterFunc(ctx, stopNotifying)
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stopHangups context.CancelFunc
+		ctx, stopHangups = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stopHangups()
+	}
 	err := rejectRepeatedFlags(newRootCommand(), os.Args[1:])
 	if err == nil {
 		err = newRootCommand().ExecuteContext(ctx)
