@@ -290,7 +290,8 @@ func TestConsumerStopsAfterOneSaveThatWasMadeSinceItsStart(t *testing.T) {
 				require.NoError(t, err)
 				return &testConsumer{Consumer: opened, events: []api.Event{{Cursor: 1}}}
 			}
-			first, second := openConsumer(), (*testConsumer)(nil)
+			first := openConsumer()
+			var second *testConsumer
 			if isOverlapping {
 				second = openConsumer()
 				time.Sleep(time.Minute)
