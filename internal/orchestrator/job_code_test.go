@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,5 +61,31 @@ func TestInvalidCodeIsRefused(t *testing.T) {
 		requireRefusal(t, site.ApplyJobs, api.ApplyJobsRequest{Jobs: []api.Job{job}, Code: []byte("text")}, api.CodeInvalidArgument, "not a valid zip")
 		job.CodeHash = strings.Repeat("a", 64)
 		requireRefusal(t, site.ApplyJobs, api.ApplyJobsRequest{Jobs: []api.Job{job}}, api.CodeInvalidArgument, "has no code")
+	})
+}
+
+func TestRebuildRequestOutlastsALaterDefinition(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
+		job := newSiteJob("rollup")
+		job.Realms = append(job.Realms, "hq")
+		applyVersion := func(version api.JobVersion) {
+			job.Version = version
+			hq.applyJobs(job)
+		}
+		applyVersion("faulty")
+		hq.build("site/rollup")
+		hq.build("hq/rollup")
+		isLinkUp.Store(false)
+		hq.stopNode()
+		applyVersion("fixed")
+		call(t, hq.RebuildJob, api.JobRequest{Name: "rollup"})
+		applyVersion("edited")
+		hq.startNode()
+		isLinkUp.Store(true)
+		site.requireIdle()
+		applyVersion("without a request")
+		site.requireIdle()
+		require.Equal(t, "edited", site.getPartition("site/rollup").CodeVersion)
+		require.Equal(t, "edited", hq.getPartition("hq/rollup").CodeVersion)
 	})
 }

@@ -168,23 +168,31 @@ func TestOwnerActsOnRequestsThatReuseTheIDsOfLostOnes(t *testing.T) {
 }
 
 func TestWantForARelayedRealmThatNeverMirrorsTheRequesterFails(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		other := startRealm(t, "other")
-		site.applyJobs(newJob("b/{n}", "@other/a/{n}"))
-		site.store.AddMirror("other", false)
-		stopContact := site.mirrorWithContact(other, nil)
-		ids := []string{site.createWant("other/a/1"), site.createWant("site/b/2")}
-		advanceTime(time.Second)
-		stopContact()
-		advanceTime(20 * time.Minute)
-		require.True(t, site.getWant(ids[0]).PendingDelivery, "an owner without contact may have answered")
+	for name, hasJobs := range map[string]bool{"with jobs": true, "without jobs": false} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+				other := startRealm(t, "other")
+				other.store.AddMirror("hq", true)
+				site.applyJobs(newJob("b/{n}", "@other/a/{n}"))
+				site.store.AddMirror("other", false)
+				stopContact := site.mirrorWithContact(other, nil)
+				ids := []string{site.createWant("other/a/1"), site.createWant("site/b/2")}
+				advanceTime(time.Second)
+				stopContact()
+				if hasJobs {
+					other.applyJobs(newJob("a/{n}"))
+				}
+				advanceTime(20 * time.Minute)
+				require.True(t, site.getWant(ids[0]).PendingDelivery, "an owner without contact may have answered")
 
-		site.mirrorWithContact(other, nil)
-		advanceTime(time.Minute)
-		require.True(t, site.getWant(ids[0]).PendingDelivery)
-		for _, id := range ids {
-			require.Contains(t, site.awaitWant(id, api.WantFailed).Message, `realm "other" does not mirror realm "site"`)
-		}
-		site.requireIdle()
-	})
+				site.mirrorWithContact(other, nil)
+				advanceTime(time.Minute)
+				require.Equal(t, hasJobs, site.getWant(ids[0]).PendingDelivery, "an owner with jobs may yet add the mirror")
+				for _, id := range ids {
+					require.Contains(t, site.awaitWant(id, api.WantFailed).Message, `realm "other" does not mirror realm "site"`)
+				}
+				site.requireIdle()
+			})
+		})
+	}
 }

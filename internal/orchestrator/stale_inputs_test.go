@@ -95,3 +95,23 @@ func TestRestoredRealmRecordsOnlyTheSourcePositionsThatItHasExamined(t *testing.
 		require.Equal(t, api.Position(count+300), scanned.Positions["sensor/"])
 	})
 }
+
+func TestConsumersFinishUnderContinuousArrivals(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.startWorker("w", 4)
+		site.applyJobs(hourlyRollupJob, newJob("forecast", "rollup/1"), newJob("report", "forecast"))
+		site.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+			if len(run.Inputs) == 0 {
+				return time.Second, success
+			}
+			return 10 * time.Minute, success
+		})
+		id := site.createWant("site/report")
+		for range 180 {
+			site.appendReading("sensor/1/a", "{}")
+			advanceTime(20 * time.Second)
+		}
+		require.Equal(t, api.WantSatisfied, site.getWant(id).State)
+		require.Greater(t, len(site.readRuns().ForPartition("site/rollup/1")), 3)
+	})
+}

@@ -17,7 +17,7 @@ func (l *linkSet) admitRealm(realm string) error {
 	if search := l.search.Load(); search != nil && !search.isIgnored(realm) {
 		return nil
 	}
-	if l.shipper.view.Load().AcceptsLinks() && !l.shipper.exporter.AwaitsPolicy() {
+	if l.shipper.view.Load().AcceptsLinks() && !l.shipper.exporter.AwaitsPolicy() && l.shipper.awaitCommittedEvents(context.Background()) == nil {
 		return nil
 	}
 	if !l.shipper.store.Consensus().Status().Bootstrapped {

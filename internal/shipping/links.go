@@ -32,6 +32,9 @@ type linkSet struct {
 	refusedRealms sync.Map
 }
 
+// linkBarrierTimeout is about the time after which a node without a leader reports that it has no quorum.
+const linkBarrierTimeout = 2 * time.Second
+
 // dialRequest describes one attempt to open an uplink.
 type dialRequest struct {
 	uplink  *Uplink
@@ -67,12 +70,23 @@ func (l *linkSet) dialLink(ctx context.Context, request dialRequest) {
 		}
 		return
 	}
+	if l.shipper.view.Load().Local.HasQuorum {
+		_ = l.shipper.awaitCommittedEvents(ctx) // A node that cannot catch up may be the only one with a route.
+	}
 	if adopted := l.adoptAttempt(attempt, request); adopted != nil {
 		l.warnedAt.Delete(realm)
 		l.runLink(ctx, adopted)
 	} else {
 		attempt.Close()
 	}
+}
+
+// awaitCommittedEvents precedes a new link. The other end takes the first advertised end of the log
+// for the whole backlog, and would act on a request whose cancel this node has not applied.
+func (s *Shipper) awaitCommittedEvents(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, linkBarrierTimeout)
+	defer cancel()
+	return s.store.Consensus().ReadBarrier(ctx)
 }
 
 // adoptAttempt adds attempt as a link if one is still needed, and otherwise returns nil.

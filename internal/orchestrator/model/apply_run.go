@@ -103,6 +103,7 @@ func (s *State) endRun(run *Run, outcome RunOutcome, endedAt time.Time) {
 	target := s.Targets[run.Partition]
 	target.Run, target.LastRunEnd = nil, s.Position
 	target.DiscoveredInputs = mergeNames(target.DiscoveredInputs, outcome.Missing)
+	target.HasTaintedRun = target.HasTaintedRun || outcome.Reason == ReasonTainted
 	if outcome.State == api.RunSucceeded {
 		s.recordSuccess(target, run)
 	}

@@ -94,8 +94,10 @@ func (s *State) applyScanEvent(event api.Event) error {
 
 // updateScans updates UnscannedJobs and SourcePositions after a change of the job with key. The scan of a new prefix starts at that change.
 func (s *State) updateScans(key string) {
-	delete(s.UnscannedJobs, key)
-	if job := s.Jobs[key]; job != nil && job.Info.RebuildRequested {
+	// A request that has not been carried out outlasts its definition.
+	if job := s.Jobs[key]; job == nil {
+		delete(s.UnscannedJobs, key)
+	} else if job.Info.RebuildRequested {
 		s.UnscannedJobs[key] = true
 	}
 	previous := s.SourcePositions

@@ -145,6 +145,8 @@ type Target struct {
 	// LostInputs are those of the last failed run whose outputs are lost. LostOutputRunCount counts such runs, which use no attempt.
 	LostInputs         []api.Instance `json:",omitempty"`
 	LostOutputRunCount int            `json:",omitempty"`
+	// HasTaintedRun is true once a taint has canceled one of its runs.
+	HasTaintedRun bool `json:",omitempty"`
 	// LastRunEnd is the position at which its last run ended.
 	LastRunEnd api.Position
 }

@@ -198,9 +198,10 @@ func (s *Scheduler) readPastInvalidations(request api.ReadStreamRequest) (api.St
 // It lists linked realms too, because a node of theirs may have lost its record of the link.
 func (s *Scheduler) declareMirrors() error {
 	stream := model.RelayedStream(s.state.Realm)
-	declared, _, err := model.ReadLatest[model.MirrorsDeclared](s.environment.Reader, stream, model.TypeMirrorsDeclared)
+	declared, version, err := model.ReadLatest[model.MirrorsDeclared](s.environment.Reader, stream, model.TypeMirrorsDeclared)
 	current := model.MirrorsDeclared{Realms: s.topology.Mirrored, Retired: s.listRetiredOrigins()}
-	if err == nil && (len(s.state.Jobs) > 0 && !slices.Equal(declared.Realms, current.Realms) || s.hasEpoch && !slices.Equal(declared.Retired, current.Retired)) {
+	isNeeded := len(s.state.Jobs) > 0 || version != api.NoStream || s.hasEpoch && len(current.Retired) > 0
+	if err == nil && isNeeded && (!slices.Equal(declared.Realms, current.Realms) || !slices.Equal(declared.Retired, current.Retired)) {
 		s.addDecision(relayedKey).Add(stream, api.AnyVersion, model.TypeMirrorsDeclared, current)
 	}
 	return err

@@ -91,14 +91,31 @@ func (s *Scheduler) listJobChanges(origin string, catalogEvent api.Event) (map[s
 			continue
 		}
 		jobKey := model.ImportedID(origin, job.Info.Name)
-		changes[jobKey] = api.NewEvent{Type: model.TypeJobImported, Data: model.Encode(job.Info)}
-		if current := s.state.Jobs[jobKey]; current != nil && current.Info.Version == job.Info.Version && current.Info.UpdatedAt.Equal(job.Info.UpdatedAt) {
+		current := s.state.Jobs[jobKey]
+		if current != nil && current.Info.Version == job.Info.Version && current.Info.UpdatedAt.Equal(job.Info.UpdatedAt) {
 			delete(changes, jobKey)
-		} else if err == nil {
+			continue
+		}
+		if err == nil && current != nil && !job.Info.RebuildRequested {
+			job.Info.RebuildRequested, err = s.findSkippedRebuildRequest(&current.Info, job.Info.Version)
+		}
+		if err == nil {
 			err = s.checkCodeArrival(&job.Info)
 		}
+		changes[jobKey] = api.NewEvent{Type: model.TypeJobImported, Data: model.Encode(job.Info)}
 	}
 	return changes, err
+}
+
+// findSkippedRebuildRequest reports whether a definition after imported and before the version end has a request that imported lacks.
+func (s *Scheduler) findSkippedRebuildRequest(imported *api.JobInfo, end api.Version) (found bool, err error) {
+	err = s.environment.Reader.VisitEvents(model.KindJob.Stream(imported.Realm, imported.Name), imported.Version+1, func(event api.Event) (bool, error) {
+		if defined, err := model.Decode[model.JobDefined](event); err == nil && event.Version < end && defined.RebuildRequested {
+			found = !imported.RebuildRequested || model.NewJobInfo(defined, imported.Realm, event.Version).CodeVersion != imported.CodeVersion
+		}
+		return !found && event.Version < end, nil
+	})
+	return found, err
 }
 
 // checkCodeArrival delays the import of job until its code is in the mirror. If the link fails meanwhile, the previous definition stays in use.

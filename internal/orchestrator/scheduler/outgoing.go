@@ -15,6 +15,8 @@ const (
 	deliveryTimeout = 5 * time.Minute
 	// contactTimeout is how long a relayed realm counts as in contact after its last contact has changed.
 	contactTimeout = time.Minute
+	// declarationDelay is how long a realm may have jobs before it declares its mirrors.
+	declarationDelay = 5 * time.Second
 )
 
 // deliveryTimer measures for how long a relayed realm has been in contact without confirming delivery.
@@ -23,6 +25,8 @@ type deliveryTimer struct {
 	startedAt, contactSeenAt time.Duration
 	position                 api.Position
 	lastContact              time.Time
+	// nextJobCheck is the monotonic time of the next failWantsOfOwnerWithoutJobs.
+	nextJobCheck time.Duration
 }
 
 // failUndeliverableWants ends the wants for a relayed owner that does not mirror this realm, and so would never answer them.
@@ -37,9 +41,16 @@ func (s *Scheduler) failUndeliverableWants(key model.Key, owner string) error {
 		return nil
 	}
 	timer, isRunning := s.deliveryTimers[owner]
+	// CheckDelivery has no error without a declaration.
+	if err == nil && now >= timer.nextJobCheck {
+		if s.failWantsOfOwnerWithoutJobs(key, owner) {
+			return nil
+		}
+		timer.nextJobCheck = now + time.Second
+	}
 	isInContact := isRunning && now-timer.contactSeenAt < contactTimeout
 	hasExpired := isInContact && now-timer.startedAt >= deliveryTimeout
-	if hasExpired && s.failWantsOfOwner(key, owner, timer.position) {
+	if hasExpired && s.failWantsOfOwner(key, owner, "so it has not received the want", func(want *model.Want) bool { return want.Position <= timer.position }) {
 		return nil
 	}
 	if hasExpired || !isInContact {
@@ -52,15 +63,23 @@ func (s *Scheduler) failUndeliverableWants(key model.Key, owner string) error {
 	return nil
 }
 
-// failWantsOfOwner fails wants up to position, and reports whether there was one. It also cancels them, in case owner reads the outbox later.
-func (s *Scheduler) failWantsOfOwner(key model.Key, owner string, position api.Position) (found bool) {
+// failWantsOfOwnerWithoutJobs fails the wants after whose creation owner had no declaration, and therefore no job.
+func (s *Scheduler) failWantsOfOwnerWithoutJobs(key model.Key, owner string) (found bool) {
+	mirror := s.topology.Statuses[owner]
+	return mirror.Position >= mirror.SourcePosition && s.failWantsOfOwner(key, owner, "or has not declared that because it has no job", func(want *model.Want) bool {
+		return mirror.LastContact.Sub(want.CreatedAt) > declarationDelay
+	})
+}
+
+// failWantsOfOwner fails the selected wants, and reports whether there was one. It also cancels them, in case owner reads the outbox later.
+func (s *Scheduler) failWantsOfOwner(key model.Key, owner, detail string, isSelected func(*model.Want) bool) (found bool) {
 	var batch *model.Batch
-	outcome := model.WantOutcome{State: api.WantFailed, Message: model.FormatMessage("realm %q does not mirror realm %q, so it has not received the want", owner, s.state.Realm)}
+	outcome := model.WantOutcome{State: api.WantFailed, Message: model.FormatMessage("realm %q does not mirror realm %q, %s", owner, s.state.Realm, detail)}
 	for _, want := range model.SortByCreation(s.state.Wants) {
-		if want.Position > position || batch != nil && batch.IsFull() {
+		if batch != nil && batch.IsFull() {
 			break
 		}
-		if partition.Realm(want.Partition) != owner {
+		if partition.Realm(want.Partition) != owner || !isSelected(want) {
 			continue
 		}
 		if batch == nil {

@@ -17,6 +17,8 @@ const (
 	maxDelayFactor      = 10
 	// sourceRetryDelay is the time between the checks of a partition's unreadable sources.
 	sourceRetryDelay = 30 * time.Second
+	// consumerGracePeriod lets the next consumer start after the run that has delayed a rebuild.
+	consumerGracePeriod = 2 * time.Second
 	// maxRebuildsPerTaint keeps the list of paths within the size of a partition range.
 	maxRebuildsPerTaint = 24
 )
@@ -26,6 +28,8 @@ var staleRebuildKey = model.Key{Kind: model.KindStale, Name: "rebuild"}
 // rebuildTimer has monotonic times. A new scheduler starts them again, and model.Stale.Since then bounds the delay.
 type rebuildTimer struct {
 	firstArrival, lastArrival, nextSourceCheck time.Duration
+	// delayedUntil is set by delayRebuildsForConsumers.
+	delayedUntil time.Duration
 	// isAwaited is true once a want waits for the rebuild.
 	isAwaited bool
 }
@@ -63,7 +67,7 @@ func (s *Scheduler) ensureRebuildTimer(name string) *rebuildTimer {
 // isRebuildDue is false during a run: canceling it would let continuous arrivals prevent every output.
 func (s *Scheduler) isRebuildDue(name string, stale *model.Stale) bool {
 	timer, now := s.ensureRebuildTimer(name), s.environment.Monotonic
-	if target := s.state.Targets[name]; now < timer.nextSourceCheck || target != nil && target.Run != nil {
+	if target := s.state.Targets[name]; now < max(timer.nextSourceCheck, timer.delayedUntil) || target != nil && target.Run != nil {
 		return false
 	}
 	if stale.Immediate || timer.isAwaited {
@@ -76,6 +80,21 @@ func (s *Scheduler) isRebuildDue(name string, stale *model.Stale) bool {
 	return now-timer.lastArrival >= delay || max(now-timer.firstArrival, s.environment.RealmTime.Sub(stale.Since))/maxDelayFactor >= delay
 }
 
+// delayRebuildsForConsumers delays the stale ancestors of each live run that repeats one which a taint has canceled.
+// Otherwise continuous arrivals would cancel every run of a consumer that takes longer than the delay.
+func (s *Scheduler) delayRebuildsForConsumers() error {
+	var inputs []string
+	for _, run := range s.state.Runs {
+		for index := 0; s.state.Targets[run.Partition].HasTaintedRun && index < len(run.Inputs); index++ {
+			inputs = append(inputs, run.Inputs[index].Partition)
+		}
+	}
+	slices.Sort(inputs)
+	return s.visitStaleInstances(inputs, func(name string, _ api.Position) {
+		s.ensureRebuildTimer(name).delayedUntil = s.environment.Monotonic + consumerGracePeriod
+	})
+}
+
 // isReplaceable reports whether the last run of a partition is live, or has left an instance or a failure.
 func isReplaceable(head model.PartitionHead) bool {
 	return !head.IsSealed && head.State != api.PartitionMissing && head.State != api.PartitionTainted
@@ -84,6 +103,11 @@ func isReplaceable(head model.PartitionHead) bool {
 // rebuildStaleInstances hands due partitions to a taint, which rebuilds them with their consumers in all realms.
 func (s *Scheduler) rebuildStaleInstances() error {
 	maps.DeleteFunc(s.rebuildTimers, func(name string, _ *rebuildTimer) bool { return s.state.Stale[name] == nil })
+	if len(s.state.Stale) > 0 {
+		if err := s.delayRebuildsForConsumers(); err != nil {
+			return err
+		}
+	}
 	var due, paths []string
 	for name, stale := range s.state.Stale {
 		if s.isRebuildDue(name, stale) {

@@ -247,7 +247,7 @@ func (s *Scheduler) checkPartition(batch *model.Batch, check *staleCheck, name s
 	if check.position != 0 {
 		return s.checkLateEvent(batch, check, name, head)
 	}
-	if !isReplaceable(head) || head.CodeVersion == job.Info.CodeVersion || !job.Info.RebuildRequested {
+	if !isReplaceable(head) || head.CodeVersion == job.Info.CodeVersion || !s.state.UnscannedJobs[job.Key] {
 		return nil
 	}
 	return s.markStale(batch, name, model.PartitionStale{RunID: head.RunID, Reason: model.DescribeOtherVersion(head.CodeVersion, &job.Info), Immediate: true})

@@ -1,0 +1,11 @@
+# Continuous late events canceled every run of a consumer
+
+Found by an independent model tester. A consumer that took longer than ten rebuild delays never finished while its input's sensor reported.
+
+**Cause.** A rebuild waited for the stale partition's own run, but not for its consumers.
+
+**Fix.** It also waits for the runs of direct and indirect consumers that a taint has canceled before, and 2 s beyond for the next consumer to start.
+
+**Not fixed.** The owner does not know the runs of another realm, so a consumer there is still canceled by each rebuild.
+
+**Test.** `TestConsumersFinishUnderContinuousArrivals`. **Cost.** A stale partition, and a want for it, can wait for the length of such a run.
