@@ -99,6 +99,9 @@ func (v *View) adoptFilteredPoints(token *history.Token, request *api.ReadEvents
 
 // checkPointKept returns an error unless point is in the part of the merged order that this realm shares with its holder.
 func (v *View) checkPointKept(point history.Point, ownLineage history.Lineage) error {
+	if point.Position == 0 {
+		return nil
+	}
 	cache, err := v.loadReadCache()
 	if err != nil {
 		return err
