@@ -163,7 +163,7 @@ func (b *batch) evaluateEntry(entry *core.Entry) error {
 		if entry.RealmID == "" {
 			return fmt.Errorf("%w: the first entry has no realm ID", bincodec.ErrMalformed)
 		}
-		first := newIncarnationEvent(b.realm, Incarnation{ID: entry.RealmID}, 0, b.entryTime, 0)
+		first := newIncarnationEvent(b.realm, Incarnation{ID: entry.RealmID}, 0, b.entryTime, backupExtent{})
 		b.events = append(b.events, first)
 		b.registerLastEvent()
 	}

@@ -28,16 +28,23 @@ type incarnationData struct {
 	ParentIncarnationID string       `json:"parent_incarnation_id,omitempty"`
 	ParentPosition      api.Position `json:"parent_position,omitempty"`
 	ParentHash          string       `json:"parent_hash,omitempty"`
-	// MergedCount is the length of the merged order in a full backup, and otherwise 0.
+	backupExtent
+}
+
+// backupExtent describes the full backup that a restore has used. It is zero for any other source.
+type backupExtent struct {
+	// MergedCount is the length of the backup's merged order.
 	MergedCount api.Cursor `json:"merged_count,omitempty"`
+	// RecoveredCount is the count of own events that the restore has added from other realms.
+	RecoveredCount api.Cursor `json:"recovered_count,omitempty"`
 }
 
 // newIncarnationEvent returns the first event of incarnation.
-func newIncarnationEvent(realm string, incarnation Incarnation, version api.Version, commitTime time.Time, mergedCount api.Cursor) api.Event {
+func newIncarnationEvent(realm string, incarnation Incarnation, version api.Version, commitTime time.Time, extent backupExtent) api.Event {
 	eventType, data := realmCreatedType, incarnationData{RealmID: incarnation.ID}
 	if incarnation.Parent.Position > 0 {
 		eventType, data = realmRestoredType, incarnationData{
-			IncarnationID: incarnation.ID, ParentIncarnationID: incarnation.ParentID, MergedCount: mergedCount,
+			IncarnationID: incarnation.ID, ParentIncarnationID: incarnation.ParentID, backupExtent: extent,
 			ParentPosition: incarnation.Parent.Position, ParentHash: hex.EncodeToString(incarnation.Parent.Hash[:]),
 		}
 	}
@@ -60,14 +67,14 @@ func parseIncarnationEvent(stored api.Event) (Incarnation, error) {
 	return incarnation, err
 }
 
-// readMergedCount returns the MergedCount of the RealmRestored event at position.
-func readMergedCount(log *indexedlog.Log, realm string, position api.Position) (api.Cursor, error) {
+// readBackupExtent returns the backupExtent of the RealmRestored event at position.
+func readBackupExtent(log *indexedlog.Log, realm string, position api.Position) (backupExtent, error) {
 	var data incarnationData
 	page, err := log.ReadStream(api.ReadStreamRequest{Stream: realm + realmStreamSuffix, Backward: true, Limit: 1}, position)
 	if len(page.Events) > 0 {
 		err = json.Unmarshal(page.Events[0].Data, &data)
 	}
-	return data.MergedCount, err
+	return data.backupExtent, err
 }
 
 // loadLineage returns the lineage of the log of realm up to position limit.
@@ -142,12 +149,12 @@ func planIncarnation(log *indexedlog.Log, realm string, parent event.Mark, id st
 }
 
 // appendRestoredEvent appends the RealmRestored event of fence to log, which must end at fence.Parent.
-func appendRestoredEvent(log *indexedlog.Log, realm string, fence Fence, mergedCount api.Cursor) error {
+func appendRestoredEvent(log *indexedlog.Log, realm string, fence Fence, extent backupExtent) error {
 	head, err := log.Head(realm+realmStreamSuffix, fence.Parent.Position)
 	if err != nil {
 		return err
 	}
-	return log.Append([]api.Event{newIncarnationEvent(realm, fence.Incarnation, head.Version+1, fence.Time, mergedCount)})
+	return log.Append([]api.Event{newIncarnationEvent(realm, fence.Incarnation, head.Version+1, fence.Time, extent)})
 }
 
 func readEvent(log WritableLog, position api.Position) (api.Event, error) {

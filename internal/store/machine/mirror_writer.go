@@ -48,7 +48,7 @@ func (m *Machine) ReconcileMirror(origin string) (log *indexedlog.Log, state Ori
 		err = copyPrefix(archive.log, log, history.Base.Position)
 	}
 	if err == nil && m.isTarget(history) && history.HasPendingFence() && log.End() == history.Watermark.Position {
-		err = appendRestoredEvent(log, origin, history.Fences[len(history.Fences)-1], 0)
+		err = appendRestoredEvent(log, origin, history.Fences[len(history.Fences)-1], backupExtent{})
 	}
 	if err != nil {
 		return nil, Origin{}, err

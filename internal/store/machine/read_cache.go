@@ -58,16 +58,17 @@ func (v *View) loadReadCache() (*readCache, error) {
 // event before it, which voids all earlier cursors. A backup of format 1 does not say which kind it is,
 // but it was a full one if a mirrored event still precedes the restore.
 func (v *View) locateRestore(ranges cursorRanges, position api.Position, cursor api.Cursor) error {
-	backupEnd, err := readMergedCount(v.machine.own, v.machine.realm, position)
+	extent, err := readBackupExtent(v.machine.own, v.machine.realm, position)
 	if err != nil {
 		return err
 	}
 	earlier, boundary := ranges[:len(ranges)-1], cursor-1
 	previous := &earlier[len(earlier)-1]
-	if backupEnd > 0 {
-		boundary = min(boundary, backupEnd)
+	if extent.MergedCount > 0 {
+		boundary = min(boundary, extent.MergedCount)
 	}
-	if isOwnLogOnly := cursor == api.Cursor(position); isOwnLogOnly && boundary != backupEnd {
+	hadOnlyOwnEvents := extent.MergedCount+extent.RecoveredCount == api.Cursor(position-1)
+	if isOwnLogOnly := cursor == api.Cursor(position); isOwnLogOnly && !hadOnlyOwnEvents {
 		boundary = previous.after
 	}
 	previous.last, ranges[len(earlier)].after = boundary, boundary

@@ -168,11 +168,12 @@ func (s *Staging) startIncarnation(id string) error {
 	if err != nil {
 		return err
 	}
-	var mergedCount api.Cursor
+	var extent backupExtent
 	if s.IsFullBackup {
-		mergedCount = mergelog.NewReader(s.machine.merge).NewOrder(s.manifest.state.mergeTip, uint64(s.manifest.OwnMark.Position)).End()
+		extent.RecoveredCount = api.Cursor(s.ownMark.Position - s.manifest.OwnMark.Position)
+		extent.MergedCount = mergelog.NewReader(s.machine.merge).NewOrder(s.manifest.state.mergeTip, uint64(s.manifest.OwnMark.Position)).End()
 	}
-	return appendRestoredEvent(s.machine.own, s.machine.realm, start, mergedCount)
+	return appendRestoredEvent(s.machine.own, s.machine.realm, start, extent)
 }
 
 func (s *Staging) describeIncarnation(id, fenceID string) (api.Incarnation, error) {
