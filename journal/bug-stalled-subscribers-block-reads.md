@@ -9,8 +9,8 @@
 **Tried.** Measuring the overdraft as the excess of the whole class left the read at 18 s. Encoded pages can exceed their reservations, so
 small pages are counted by themselves.
 
-**Fix.** A read that would wait first tries whether its page is below 16 KiB. If so, it is served from an overdraft of 1/16 of the class.
-Otherwise the page is dropped and the read waits.
+**Fix.** A read that would wait first tries whether its page is below 1/32 of an unused overdraft, which is at most 512 KiB. If so, it is
+served from that. Otherwise the page is dropped and the read waits.
 
 **Test.** `TestSmallPageDoesNotWaitBehindStalledReaders`.
 

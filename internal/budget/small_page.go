@@ -5,11 +5,11 @@ import (
 )
 
 const (
-	// smallPageBytes is the size up to which a page does not wait behind large ones.
-	smallPageBytes = 16 << 10
 	// Small pages may exceed the class Read by 1/overdraftShare of its maximum.
 	overdraftShare = 16
-	// maxTrialReads bounds the reads whose pages are not charged yet. Each has at most one event beyond smallPageBytes.
+	// A page is small below 1/smallPageShare of the unused overdraft, so stalled ones leave room for smaller ones.
+	smallPageShare = 32
+	// maxTrialReads bounds the reads whose pages are not charged yet. Each has at most one event more than a small page.
 	maxTrialReads = 4
 )
 
@@ -35,10 +35,11 @@ func (c *call) trySmallPage(ctx context.Context, maxItems int, read func(PageLim
 		return false, newWaitError(ctx)
 	}
 	defer b.trialReads.Release(1)
-	// A page below this limit was not cut by it.
-	limit.MaxBytes = smallPageBytes
+	smallPageBytes := b.computeSmallPageBytes()
+	// A page below this size was not cut by it.
+	limit.MaxBytes = min(limit.MaxBytes, smallPageBytes)
 	byteCount, err := read(limit)
-	if err == nil && byteCount < smallPageBytes && b.hasOverdraft() {
+	if err == nil && byteCount < smallPageBytes {
 		c.page = c.owner.NewReservation(Read)
 		c.page.isOverdraft = true
 		c.holdPage(byteCount)
@@ -56,9 +57,9 @@ func (b *Budget) needsTrialRead(byteCount int) bool {
 	return state.turns.Len() > 0 || !b.hasRoom(state, int64(byteCount))
 }
 
-func (b *Budget) hasOverdraft() bool {
+func (b *Budget) computeSmallPageBytes() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	state := &b.classes[Read]
-	return state.overdraftBytes < state.maxBytes/overdraftShare
+	return int(max(1, (state.maxBytes/overdraftShare-state.overdraftBytes)/smallPageShare))
 }

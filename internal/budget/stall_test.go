@@ -34,9 +34,12 @@ func TestSmallPageDoesNotWaitBehindStalledReaders(t *testing.T) {
 		const excessBytes = 64 << 20
 		ctx, _ := startTestCall(t, budget)
 		HoldEncodedPage(ctx, excessBytes)
+		heldBytes, err := readRepeatable(ctx, 400<<10)
+		require.NoError(t, err)
+		require.Equal(t, 400<<10, heldBytes)
 		smallCount := 0
 		for ; time.Since(startedAt) == 0; smallCount++ {
-			require.LessOrEqual(t, sumUsage(budget), int64(excessBytes+readClassBytes+readClassBytes/overdraftShare+smallPageBytes))
+			require.LessOrEqual(t, sumUsage(budget), int64(excessBytes+readClassBytes+readClassBytes/overdraftShare))
 			ctx, _ := startTestCall(t, budget)
 			heldBytes, err := readRepeatable(ctx, 10<<10)
 			require.NoError(t, err)
