@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"time"
 
 	"github.com/kurrent-io/KurrentDB-Client-Go/protos/kurrentdb/protocols/v1/streams"
@@ -46,6 +47,8 @@ type batchCall struct {
 	// incomplete is keyed by correlation ID, and retainedBytes is its memory. Both belong to the handler's goroutine.
 	incomplete    map[string]*batchedAppend
 	retainedBytes int
+	// lastForwards has, by stream of another realm, a context that is done once its latest append and all earlier ones have ended.
+	lastForwards map[string]context.Context
 }
 
 // batchedAppend is one append of a batchCall, from its first message to its response.
@@ -62,7 +65,7 @@ type batchedAppend struct {
 func (s streamsServer) BatchAppend(call streams.Streams_BatchAppendServer) error {
 	b := &batchCall{
 		streamsServer: s, call: call, window: semaphore.NewWeighted(windowSlotCount),
-		finished: make(chan *batchedAppend, windowSlotCount), incomplete: map[string]*batchedAppend{},
+		finished: make(chan *batchedAppend, windowSlotCount), incomplete: map[string]*batchedAppend{}, lastForwards: map[string]context.Context{},
 	}
 	go b.sendResponses()
 	defer close(b.finished)
@@ -181,7 +184,7 @@ func (b *batchCall) startAppend(current *batchedAppend) error {
 		}
 		b.finished <- current
 	})
-	b.backend.AppendAsync(ctx, []event.AppendRequest{{Appends: []api.StreamAppend{request}, Caller: ctx}}, func(_ uint64, results []api.AppendResult, err error) {
+	b.submitInOrder(ctx, request, current.memoryBytes, func(_ uint64, results []api.AppendResult, err error) {
 		defer cancel()
 		if !stopTimeout() {
 			return
@@ -194,6 +197,44 @@ func (b *batchCall) startAppend(current *batchedAppend) error {
 		b.finished <- current
 	})
 	return nil
+}
+
+// submitInOrder starts an append to another realm only after the call's previous append to
+// that stream has ended, because forwarded appends can overtake each other. It does not block.
+func (b *batchCall) submitInOrder(ctx context.Context, request api.StreamAppend, memoryBytes int, done event.OutcomeHandler) {
+	requests := []event.AppendRequest{{Appends: []api.StreamAppend{request}, Caller: ctx}}
+	if realm, _ := api.SplitStream(request.Stream); realm == string(b.names) {
+		b.backend.AppendAsync(ctx, requests, done)
+		return
+	}
+	maps.DeleteFunc(b.lastForwards, func(_ string, forward context.Context) bool { return forward.Err() != nil })
+	previous, isQueued := b.lastForwards[request.Stream]
+	reservation := budget.ClientFrom(ctx).NewReservation(budget.Forward)
+	if isQueued {
+		if err := reservation.TryReserve(memoryBytes); err != nil {
+			done(0, nil, err)
+			return
+		}
+	}
+	forward, endForward := context.WithCancel(context.Background())
+	b.lastForwards[request.Stream] = forward
+	finish := func(tag uint64, results []api.AppendResult, err error) {
+		endForward()
+		done(tag, results, err)
+	}
+	start := func() {
+		reservation.Release()
+		if ctx.Err() != nil {
+			finish(0, nil, ctx.Err())
+		} else {
+			b.backend.AppendAsync(ctx, requests, finish)
+		}
+	}
+	if isQueued {
+		context.AfterFunc(previous, start)
+	} else {
+		start()
+	}
 }
 
 func (b *batchCall) reserveResponse(current *batchedAppend) error {
