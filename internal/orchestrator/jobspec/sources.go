@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,6 +23,9 @@ const (
 	maxUnixSeconds = 1e11
 )
 
+// unixTimeSyntax has the lengths of seconds, milliseconds, microseconds and nanoseconds between 2001 and 2286.
+var unixTimeSyntax = regexp.MustCompile(`^[0-9]{10}([0-9]{3}){0,3}(\.[0-9]+)?$`)
+
 // timeTemplates has the formats of the variables whose names state their unit.
 var timeTemplates = map[string]string{"month": "%Y-%m", "day": "%Y-%m-%d", "hour": "%Y-%m-%dT%H", "minute": "%Y-%m-%dT%H:%M"}
 
@@ -32,9 +37,8 @@ type Source struct {
 	// pathTemplate is the explicit or default Partition. It is empty without a TimeField.
 	pathTemplate, timeZone string
 	location               *time.Location
-	// schedulePattern is the job's pattern if pathTemplate is the schedule's, whose names do not have the values of a stream.
-	schedulePattern *partition.Pattern
-	jobPartition    string
+	// scheduledJob is set if pathTemplate is that of its schedule.
+	scheduledJob *Spec
 }
 
 func (v *validator) compileSources(spec *Spec) {
@@ -84,7 +88,7 @@ func (s *Source) compilePathTemplate(spec *Spec) error {
 	case len(unbound) == 0:
 		s.pathTemplate = spec.Partition
 	case spec.Ticks != nil:
-		s.pathTemplate, s.schedulePattern, s.jobPartition = spec.Schedule.Partition, spec.Pattern, spec.Partition
+		s.pathTemplate, s.scheduledJob = spec.Schedule.Partition, spec
 	case len(unbound) == 1 && timeTemplates[unbound[0]] != "" && !slices.ContainsFunc(s.variables, func(name string) bool { return timeTemplates[name] != "" }):
 		s.pathTemplate = strings.Replace(spec.Partition, "{"+unbound[0]+"}", timeTemplates[unbound[0]], 1)
 	default:
@@ -134,6 +138,10 @@ func (s *Source) ReadEventTime(data []byte) (_ time.Time, isValid bool) {
 	}
 	var value any
 	_ = json.Unmarshal(data, &value) // A missing field leaves nil.
+	// The import of a CSV file stores a Unix time as text.
+	if text, isText := value.(string); isText && unixTimeSyntax.MatchString(text) {
+		value, _ = strconv.ParseFloat(text, 64)
+	}
 	switch value := value.(type) {
 	case float64:
 		for value > maxUnixSeconds {
@@ -142,7 +150,7 @@ func (s *Source) ReadEventTime(data []byte) (_ time.Time, isValid bool) {
 		return time.Unix(int64(value), 0), value >= 0
 	case string:
 		for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", time.DateOnly} {
-			if parsed, err := time.ParseInLocation(layout, strings.Replace(value, " ", "T", 1), s.location); err == nil {
+			if parsed, err := time.ParseInLocation(layout, strings.ToUpper(strings.Replace(value, " ", "T", 1)), s.location); err == nil {
 				return parsed, true
 			}
 		}
@@ -151,26 +159,46 @@ func (s *Source) ReadEventTime(data []byte) (_ time.Time, isValid bool) {
 }
 
 // ExpandPartitions returns the partitions of an event that has eventTime and whose stream has values. It requires a TimeField.
-func (s *Source) ExpandPartitions(realm string, values map[string]string, eventTime time.Time) ([]string, error) {
+func (s *Source) ExpandPartitions(realm string, values map[string]string, eventTime time.Time) (names []string, _ error) {
 	template, err := partition.Substitute(s.pathTemplate, values)
 	if err != nil {
 		return nil, err
 	}
 	formatter := Ticks{definition: api.Schedule{Partition: template, TimeZone: s.timeZone}, location: s.location}
-	names, err := partition.ParseRange(partition.WithZone(realm+"/"+formatter.formatPath(eventTime), s.timeZone), maxTickPartitions)
-	if s.schedulePattern == nil || len(values) == 0 {
-		return slices.Collect(names.All()), err
+	paths := []string{formatter.formatPath(eventTime)}
+	if s.scheduledJob != nil {
+		paths = s.scheduledJob.Ticks.listPeriodPaths(eventTime)
 	}
-	var replaced []string
-	for name := range names.All() {
-		if merged, matches := s.schedulePattern.Match(strings.TrimPrefix(name, realm+"/")); matches {
-			maps.Copy(merged, values)
-			path, _ := partition.Substitute(s.jobPartition, merged) // merged has every variable of the pattern.
-			replaced = append(replaced, realm+"/"+path)
+	for _, path := range paths {
+		expanded, err := partition.ParseRange(partition.WithZone(realm+"/"+path, s.timeZone), maxTickPartitions)
+		if err != nil {
+			return nil, err
+		}
+		for name := range expanded.All() {
+			names = append(names, s.replaceValues(name, values))
 		}
 	}
-	slices.Sort(replaced)
-	return slices.Compact(replaced), err
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
+
+// FormatTime returns a text that is equal for the times that select the same partitions.
+func (s *Source) FormatTime(eventTime time.Time) string {
+	formatter := Ticks{definition: api.Schedule{Partition: s.pathTemplate, TimeZone: s.timeZone}, location: s.location}
+	return formatter.formatPath(eventTime)
+}
+
+// replaceValues gives a partition that the schedule has named the values of a stream.
+func (s *Source) replaceValues(name string, values map[string]string) string {
+	if s.scheduledJob == nil || len(values) == 0 {
+		return name
+	}
+	realm, path := api.SplitStream(name)
+	if merged, matches := s.scheduledJob.Pattern.Match(path); matches {
+		maps.Copy(merged, values)
+		path, _ = partition.Substitute(s.scheduledJob.Partition, merged) // merged has every variable of the pattern.
+	}
+	return realm + "/" + path
 }
 
 // NewFilter returns the filter for the events that the partition of realm with values is built from.

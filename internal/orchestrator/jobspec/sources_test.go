@@ -108,3 +108,22 @@ func TestRangeWithAVariableAndAConstantBoundIsValid(t *testing.T) {
 	_, err := compileJSON(t, `"inputs": ["a/{hour}/{2031-03-02..2031-03-01}"]`)
 	require.ErrorContains(t, err, "ends before it starts")
 }
+
+func TestEventBetweenTwoTicksSelectsThePartitionOfItsPeriod(t *testing.T) {
+	for schedule, expected := range map[string][]string{
+		`"cron": "*/15 * * * *", "partition": "rollup/%H:%M", "offset": "-15m"`: {"site/rollup/09:00", "site/rollup/09:07"},
+		`"cron": "0 */2 * * *", "partition": "rollup/%H", "offset": "-2h"`:      {"site/rollup/08", "site/rollup/09"},
+		`"cron": "10 * * * *", "partition": "rollup/%H", "offset": "-1h"`:       {"site/rollup/09"},
+		`"cron": "5 * * * *", "partition": "rollup/%H", "offset": "-1h"`:        {"site/rollup/09"},
+	} {
+		spec, err := compileJSON(t, `"sources": [{"stream_prefix": "sensor/", "time_field": "at"}], "schedule": {`+schedule+`}`)
+		require.NoError(t, err)
+		for _, value := range []string{`"2025-06-02t09:07:00z"`, `"1748855220"`, `"1748855220000.5"`} {
+			eventTime, isValid := spec.Sources[0].ReadEventTime([]byte(`{"at": ` + value + "}"))
+			require.True(t, isValid, value)
+			names, err := spec.Sources[0].ExpandPartitions("site", nil, eventTime)
+			require.NoError(t, err)
+			require.Equal(t, expected, names, schedule)
+		}
+	}
+}

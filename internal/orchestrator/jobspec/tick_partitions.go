@@ -41,6 +41,20 @@ func (t *Ticks) formatPath(instant time.Time) string {
 	return strings.NewReplacer(replacements...).Replace(t.definition.Partition)
 }
 
+// listPeriodPaths returns the path that instant has in the schedule's format. If no adjacent tick
+// builds that path, as for 09:07 with a tick every 15 minutes, it adds the path whose period has instant.
+func (t *Ticks) listPeriodPaths(instant time.Time) []string {
+	path, offset := t.formatPath(instant), time.Duration(t.definition.Offset)
+	if next := t.FindNext(instant.Add(-offset)); t.formatPath(next.Add(offset)) == path {
+		return []string{path}
+	}
+	previous := t.findPrevious(instant.Add(-offset))
+	if previous.IsZero() {
+		return []string{path}
+	}
+	return slices.Compact([]string{path, t.formatPath(previous.Add(offset))})
+}
+
 // listPartitionTimes returns the time of tick plus the schedule's offset. Around a
 // daylight saving change there can be none or two.
 func (t *Ticks) listPartitionTimes(tick time.Time) (instants []time.Time) {

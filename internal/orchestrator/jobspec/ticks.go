@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -125,6 +126,22 @@ func (t *Ticks) ListDue(last, now time.Time) []time.Time {
 			return due[max(0, len(due)-limit):]
 		}
 	}
+}
+
+// findPrevious returns the last tick up to instant, or the zero time if there is none within a year.
+func (t *Ticks) findPrevious(instant time.Time) (previous time.Time) {
+	const maxSeconds = 366 * 24 * 3600
+	hasTickWithin := func(seconds int) bool {
+		tick := t.FindNext(instant.Add(-time.Duration(seconds) * time.Second))
+		if tick.IsZero() || tick.After(instant) {
+			return false
+		}
+		previous = tick
+		return true
+	}
+	// The last call that returns true has the shortest window.
+	sort.Search(maxSeconds, hasTickWithin)
+	return previous
 }
 
 // FindNext returns the first tick later than after, in UTC, or the zero time if there is none.

@@ -149,7 +149,7 @@ func (s *Scheduler) addSourceChecks(prefix string, events []api.Event) {
 
 // listSourceChecks returns a check for the last event of each partition, or of each set of partitions.
 func (s *Scheduler) listSourceChecks(job *model.Job, source *jobspec.Source, events []api.Event) (checks []staleCheck) {
-	isMatchedStream, isListed := make(map[string]bool), make(map[string]bool)
+	isMatchedStream, isExpanded, isListed := make(map[string]bool), make(map[string]bool), make(map[string]bool)
 	for _, event := range slices.Backward(events) {
 		if isMatchedStream[event.Stream] || strings.HasPrefix(event.Stream, model.StreamPrefix(s.state.Realm)) {
 			continue
@@ -157,7 +157,7 @@ func (s *Scheduler) listSourceChecks(job *model.Job, source *jobspec.Source, eve
 		isMatchedStream[event.Stream] = source.TimeField == ""
 		_, streamName := api.SplitStream(event.Stream)
 		for _, values := range source.MatchStream(streamName) {
-			for _, name := range s.listEventPartitions(job, source, values, event) {
+			for _, name := range s.listEventPartitions(job, source, values, event, isExpanded) {
 				if key := cmp.Or(name, fmt.Sprint(values)); !isListed[key] {
 					isListed[key] = true
 					checks = append(checks, staleCheck{job: job, partition: name, values: values, stream: event.Stream, position: event.Position})
@@ -169,7 +169,8 @@ func (s *Scheduler) listSourceChecks(job *model.Job, source *jobspec.Source, eve
 }
 
 // listEventPartitions returns one empty name if values leave a variable of the job's pattern open.
-func (s *Scheduler) listEventPartitions(job *model.Job, source *jobspec.Source, values map[string]string, event api.Event) []string {
+// It returns none for a time and values that are in isExpanded, to which it adds them.
+func (s *Scheduler) listEventPartitions(job *model.Job, source *jobspec.Source, values map[string]string, event api.Event, isExpanded map[string]bool) []string {
 	if source.TimeField == "" {
 		if path, err := partition.Substitute(job.Info.Partition, values); err == nil {
 			return []string{s.state.Realm + "/" + path}
@@ -185,6 +186,11 @@ func (s *Scheduler) listEventPartitions(job *model.Job, source *jobspec.Source, 
 		slog.Warn("an event has no valid time_field, so its commit time selects its partition",
 			"job", job.Info.Name, "time_field", source.TimeField, "stream", event.Stream, "version", event.Version)
 	}
+	key := fmt.Sprint(source.FormatTime(eventTime), values)
+	if isExpanded[key] {
+		return nil
+	}
+	isExpanded[key] = true
 	names, _ := source.ExpandPartitions(s.state.Realm, values, eventTime) // No partition has an invalid name.
 	return names
 }
