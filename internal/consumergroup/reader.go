@@ -63,8 +63,12 @@ func (r *reader) encodeEarliestToken() api.Token {
 	earliest.Points = slices.Clone(earliest.Points)
 	for _, index := range r.indexes {
 		start := r.starts[index]
-		earliest.Cursor = min(earliest.Cursor, start.token.Cursor)
-		if start.token.History != earliest.History || len(start.token.Points) < len(start.origins) {
+		earliestIndex, _ := earliest.FindCursorIndex()
+		startIndex, isKnown := start.token.FindCursorIndex()
+		if startIndex < earliestIndex {
+			earliest.Cursor, earliest.Offset = start.token.Cursor, start.token.Offset
+		}
+		if !isKnown || start.token.History != earliest.History || len(start.token.Points) < len(start.origins) {
 			earliest.Cursor = 0
 		}
 		for _, origin := range start.origins {

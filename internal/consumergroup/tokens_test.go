@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
@@ -93,4 +94,15 @@ func TestReaderReportsTheLostEventsOfAShardThatIsAheadOfIt(t *testing.T) {
 		page, err = opened.findPending(t.Context(), store)
 	}
 	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
+}
+
+func TestEarliestTokenIgnoresTheOffsetOfAResolvedFork(t *testing.T) {
+	const offset = history.MinOffsetStep + 7
+	ahead := history.Token{Cursor: 200}
+	for expected, behind := range map[api.Cursor]history.Token{offset + 50: {Cursor: offset + 50, Offset: offset}, 0: {Cursor: offset + 50}} {
+		for _, indexes := range [][]int{{0, 1}, {1, 0}} {
+			opened := newReader(&state{settings: &api.GroupSettings{ShardBy: api.ShardByStream}, shards: []shard{{Token: ahead.Encode()}, {Token: behind.Encode()}}}, indexes)
+			require.Equal(t, expected, decodeToken(opened.request.Token).Cursor)
+		}
+	}
 }

@@ -82,6 +82,14 @@ func (t *Token) AllowsIndex(index api.Cursor) bool {
 	return !t.hasOffset() || index == t.Cursor-t.Offset
 }
 
+// FindCursorIndex returns Cursor without its offset. Only such indexes compare across a resolved fork, which raises the offsets of later cursors.
+func (t *Token) FindCursorIndex() (index api.Cursor, isKnown bool) {
+	if t.hasOffset() {
+		return t.Cursor - t.Offset, true
+	}
+	return t.Cursor, t.Cursor < MinOffsetStep
+}
+
 func (t *Token) findIndex(realm string) (index int, isFound bool) {
 	return slices.BinarySearchFunc(t.Points, realm, func(point Point, realm string) int { return strings.Compare(point.Realm, realm) })
 }
