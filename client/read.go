@@ -43,6 +43,7 @@ func (c *Client) takeStreamPage(stream string, message *pb.StreamPage) api.Strea
 // api.ReplayPages is faster than repeated calls.
 func (c *Client) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
 	reply := &pb.EventPage{}
+	completeAfter(&request)
 	err := c.prepareReplay(ctx, &request)
 	if err == nil {
 		err = c.invoke(ctx, readCall, pb.Store_ReadEvents_FullMethodName, protoconv.ToReadEventsRequest(request), reply)
@@ -52,6 +53,9 @@ func (c *Client) ReadEvents(ctx context.Context, request api.ReadEventsRequest) 
 		return api.EventPage{}, err
 	}
 	page := convertEventPage(reply, &request.Filter)
+	if err := checkTokenApplied(&request, &page); err != nil {
+		return api.EventPage{}, err
+	}
 	c.histories.recordEvents(page.Events, &request.Filter)
 	return page, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/replay"
 )
@@ -16,10 +17,17 @@ import (
 // StreamEvents implements api.PageStreamer. It fetches a long backlog as stored blocks from
 // the nodes other than the leader, and decodes them on several cores.
 func (c *Client) StreamEvents(ctx context.Context, request api.ReadEventsRequest) iter.Seq2[api.EventPage, error] {
+	completeAfter(&request)
 	return func(yield func(api.EventPage, error) bool) {
+		isFirstPage := true
 		for page, err := range replay.ReadPages(ctx, replaySource{&c.hedger, c.router}, c.openEventPages, request) {
+			if err == nil && isFirstPage {
+				if err, isFirstPage = checkTokenApplied(&request, &page), false; err != nil {
+					page = api.EventPage{}
+				}
+			}
 			c.histories.recordEvents(page.Events, &request.Filter)
-			if !yield(page, err) {
+			if !yield(page, err) || err != nil {
 				return
 			}
 		}
@@ -37,6 +45,27 @@ func (c *Client) openEventPages(ctx context.Context, request api.ReadEventsReque
 		convert:    func(message *pb.EventPage) api.EventPage { return convertEventPage(message, &request.Filter) },
 		prepare:    c.prepareReplay, advance: (*api.ReadEventsRequest).Advance, mayEndEarly: true,
 	}.readPages(ctx, c, request)
+}
+
+// completeAfter gives request the cursor of its token, for a node of format version 1, which ignores tokens.
+func completeAfter(request *api.ReadEventsRequest) {
+	if request.After > 0 || request.Token == "" {
+		return
+	}
+	if token, err := history.DecodeToken(request.Token); err == nil && token.Realm == request.Realm {
+		request.After = token.Cursor
+	}
+}
+
+// checkTokenApplied refuses the page of such a node if it has started at the beginning instead of at the points of the token.
+func checkTokenApplied(request *api.ReadEventsRequest, page *api.EventPage) error {
+	if page.Token != "" || request.After > 0 {
+		return nil
+	}
+	if token, err := history.DecodeToken(request.Token); err != nil || len(token.Points) == 0 {
+		return err
+	}
+	return api.Errorf(api.CodeFailedPrecondition, "the node has format version 1, which cannot resume this replay from the token; repeat the request once all nodes are upgraded")
 }
 
 // convertEventPage applies the realm patterns of filter for a node of format version 1, which ignores them and returns no token.
