@@ -30,7 +30,7 @@ type processedEvent struct {
 }
 
 // savedCursor is the data of a cursor event. A cursor has a meaning only with its selection.
-// With Cursor 0, the event records only Since.
+// With Cursor 0, the event records only Since, and in Token how far the consumer has scanned.
 type savedCursor struct {
 	processedEvent
 	Token        api.Token `json:"token,omitempty"`
@@ -72,6 +72,7 @@ type Consumer struct {
 
 	tracker      tokenTracker
 	acknowledged atomic.Pointer[processedEvent]
+	scanned      atomic.Pointer[scanProgress]
 	changed      notify.Broadcaster
 	// saving is canceled by Close, or with the error that ends the saves.
 	saving       context.Context
@@ -139,6 +140,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 		return nil, err
 	}
 	c.acknowledged.Store(&processedEvent{})
+	c.scanned.Store(&scanProgress{})
 	c.saving, c.stopSaving = context.WithCancelCause(context.WithoutCancel(ctx))
 	go c.saveContinuously()
 	return c, nil
@@ -202,6 +204,7 @@ func (c *Consumer) loadCursor(ctx context.Context) error {
 	if stored.Token == "" {
 		return c.verifyBareCursor(ctx)
 	}
+	c.request.After = 0 // The token can be further.
 	return nil
 }
 
@@ -211,6 +214,9 @@ func (c *Consumer) establishSince(ctx context.Context, stored savedCursor) error
 	isEarlier := !c.saved.Since.IsZero() && c.saved.Since.Before(stored.Since)
 	if c.version != api.NoStream && stored.hasSameSelection(c.saved) && !isEarlier {
 		c.saved.Since = stored.Since
+		if stored.Token != "" && c.request.After == 0 && c.request.Token == "" {
+			c.saved.Token, c.request.Token, c.request.History = stored.Token, stored.Token, 0
+		}
 		return nil
 	}
 	if c.saved.Since.IsZero() {
@@ -240,6 +246,7 @@ func (c *Consumer) ReadPages(ctx context.Context) iter.Seq2[api.EventPage, error
 			page.Events = slices.DeleteFunc(page.Events, func(event api.Event) bool { return consumergroup.IsProgressEvent(&event) })
 			if err == nil {
 				c.tracker.addPage(&page)
+				c.recordScan(&page)
 			}
 			if !yield(page, err) {
 				return
@@ -263,6 +270,9 @@ func (c *Consumer) Close() error {
 			return err
 		}
 	}
+	if c.findUnsavedScan() != "" {
+		_ = c.saveCursor(context.WithoutCancel(c.saving)) // Without it, the next run only scans further back.
+	}
 	return nil
 }
 
@@ -274,8 +284,15 @@ func (c *Consumer) hasUnsavedCursor() bool {
 
 func (c *Consumer) saveContinuously() {
 	defer close(c.saverStopped)
-	for c.changed.WaitUntil(c.saving, c.hasUnsavedCursor) == nil {
-		if err := c.saveCursor(c.saving); err != nil && !api.IsTransient(err) && api.CodeOf(err) != api.CodeOutcomeUnknown {
+	savedAt := time.Now()
+	isSaveDue := func() bool {
+		return c.hasUnsavedCursor() || time.Since(savedAt) >= scanSaveInterval && c.findUnsavedScan() != ""
+	}
+	for c.changed.WaitUntil(c.saving, isSaveDue) == nil {
+		savedAt = time.Now()
+		err := c.saveCursor(c.saving)
+		isRequired := c.hasUnsavedCursor() || api.CodeOf(err) == api.CodeFailedPrecondition
+		if err != nil && isRequired && !api.IsTransient(err) && api.CodeOf(err) != api.CodeOutcomeUnknown {
 			c.stopSaving(err)
 		}
 		if notify.Sleep(c.saving, cursorSaveInterval) != nil {
@@ -287,9 +304,7 @@ func (c *Consumer) saveContinuously() {
 // saveCursor repeats a failed save unchanged, because it may have committed.
 func (c *Consumer) saveCursor(ctx context.Context) error {
 	if c.pending == nil {
-		c.pending = new(newPendingSave(c.saved))
-		c.pending.value.processedEvent = *c.acknowledged.Load()
-		c.pending.value.Token = c.tracker.encodeThrough(&c.pending.value.processedEvent)
+		c.pending = new(newPendingSave(c.buildSave()))
 	}
 	err := c.appendSave(ctx, *c.pending)
 	for api.CodeOf(err) == api.CodeWrongExpectedVersion {

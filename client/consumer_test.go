@@ -11,6 +11,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 )
 
@@ -341,4 +342,51 @@ func TestConsumerContinuesAnOldSaveWithTheTokenOfItsEvent(t *testing.T) {
 			require.Equal(t, "b", page.Events[0].ID)
 		}
 	})
+}
+
+// trimmedStore has deleted the events up to floor.
+type trimmedStore struct {
+	api.Store
+	floor api.Cursor
+}
+
+func (s trimmedStore) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	if token, _ := history.DecodeToken(request.Token); max(token.Cursor, request.After) < s.floor {
+		return api.EventPage{}, api.Errorf(api.CodeEventsDeleted, "injected deletion")
+	}
+	return s.Store.ReadEvents(ctx, request)
+}
+
+func TestConsumerDoesNotReadAgainTheEventsThatItsFilterHasSkipped(t *testing.T) {
+	for _, earlierIDs := range [][]string{nil, {"a"}} {
+		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+			f.appendReadings(earlierIDs...)
+			var floor api.Cursor
+			for range 100 {
+				results, err := f.store.Append(t.Context(), api.StreamAppend{Stream: "hq/other", ExpectedVersion: api.AnyVersion, Events: []api.NewEvent{{ID: api.NewID(), Type: "Other"}}})
+				require.NoError(t, err)
+				floor = api.Cursor(results[0].Position)
+			}
+			unacknowledged := f.openConsumer(selectReadings())
+			require.NoError(t, unacknowledged.Close())
+			current := f.openConsumer(selectReadings())
+			require.Equal(t, earlierIDs, current.eventIDs)
+			for range earlierIDs {
+				current.acknowledgeNext()
+			}
+			require.NoError(t, current.Close())
+
+			f.appendReadings("b")
+			restarted, err := client.OpenConsumer(t.Context(), trimmedStore{f.store, floor}, "warehouse", selectReadings())
+			require.NoError(t, err)
+			defer restarted.Close()
+			for page, err := range restarted.ReadPages(t.Context()) {
+				require.NoError(t, err)
+				require.Len(t, page.Events, 1)
+			}
+			if earlierIDs == nil {
+				require.Len(t, f.openConsumer(api.ReadEventsRequest{Filter: api.Filter{Types: []string{"Other"}}}).eventIDs, 100, "a consumer without a cursor can change its selection")
+			}
+		})
+	}
 }

@@ -1,0 +1,25 @@
+# A consumer that never lagged got events_deleted after a restart
+
+An independent model tester found it. A consumer of a rare event type followed a filtered copy while retention deleted the events that it
+had skipped. After a restart it failed for good.
+
+## Cause
+
+Only an acknowledgement caused a save, so the saved token stayed at the last match. A save of the previous release also stayed without a
+token, and was verified by its deleted event at each start.
+
+## Fix
+
+Once all delivered events are acknowledged, the consumer also saves the token of its last page: if that is 16 events further, or the save
+has no token. The saved cursor remains that of the last processed event. A consumer with `Until` does not, because its pages pass later
+events.
+
+Retention still knows nothing of consumers, so one that is stopped for too long fails as before.
+
+## Test
+
+`TestConsumerDoesNotReadAgainTheEventsThatItsFilterHasSkipped` in `client`.
+
+## Cost
+
+An idle consumer appends up to one event per minute and one per run.
