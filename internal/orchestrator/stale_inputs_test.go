@@ -3,6 +3,8 @@ package orchestrator
 import (
 	"context"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,5 +115,45 @@ func TestConsumersFinishUnderContinuousArrivals(t *testing.T) {
 		}
 		require.Equal(t, api.WantSatisfied, site.getWant(id).State)
 		require.Greater(t, len(site.readRuns().ForPartition("site/rollup/1")), 3)
+	})
+}
+
+// deletedSourceStore refuses the reads of the oldest source events while isCutOff is true.
+type deletedSourceStore struct {
+	api.Store
+	isCutOff atomic.Bool
+}
+
+func (s *deletedSourceStore) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	if s.isCutOff.Load() && request.After == 0 && strings.HasPrefix(request.Filter.StreamPrefix, "site/sensor/") {
+		return api.EventPage{}, api.Errorf(api.CodeOwnerUnreachable, "injected")
+	}
+	return s.Store.ReadEvents(ctx, request)
+}
+
+func (s *deletedSourceStore) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	if s.isCutOff.Load() && strings.HasPrefix(request.Stream, "site/sensor/") {
+		return api.StreamPage{}, api.Errorf(api.CodeOwnerUnreachable, "injected")
+	}
+	return s.Store.ReadStream(ctx, request)
+}
+
+func TestWantUsesAStaleInstanceOnlyIfItsSourcesAreUnreadableAfterIt(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		store := &deletedSourceStore{Store: site.store}
+		site.settings.Store = store
+		site.restartNode()
+		site.startWorker("w", 1)
+		site.applyJobs(hourlyRollupJob)
+		stale := site.build("site/rollup/1")
+		store.isCutOff.Store(true)
+		site.appendReading("sensor/1/a", "{}")
+		for range 2 {
+			want := site.build(stale.Partition)
+			require.Equal(t, stale.RunID, want.RunID)
+			require.Less(t, want.EndedAt.Sub(want.CreatedAt), 2*time.Second)
+		}
+		store.isCutOff.Store(false)
+		require.NotEqual(t, stale.RunID, site.build(stale.Partition).RunID)
 	})
 }

@@ -38,10 +38,10 @@ func (s *Scheduler) findCurrentEnd(name string, resolution model.Resolution) (ap
 		s.isSearchDue, s.hasBacklog = true, true
 	}
 	err := s.visitStaleInstances(lineage, func(stale string, runPosition api.Position) {
-		// A site that is cut off from the deleted sources of an instance continues to use it.
+		// A site that is cut off from the deleted sources of an instance continues to use it, but only for the wants that precede such a check.
 		timer := s.ensureRebuildTimer(stale)
-		if timer.nextSourceCheck == 0 && delayWantsAfter(runPosition) {
-			timer.isAwaited, s.hasDueRebuilds = true, true
+		if delayWantsAfter(max(runPosition, timer.failedCheckPosition)) {
+			timer.isAwaited, timer.nextSourceCheck, s.hasDueRebuilds = true, 0, true
 		}
 	})
 	return end, err

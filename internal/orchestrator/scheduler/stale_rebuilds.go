@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -30,6 +31,8 @@ type rebuildTimer struct {
 	firstArrival, lastArrival, nextSourceCheck time.Duration
 	// delayedUntil is set by delayRebuildsForConsumers.
 	delayedUntil time.Duration
+	// checkPosition is that of the State at the start of the running check of the sources, and failedCheckPosition that of the last failed one.
+	checkPosition, failedCheckPosition api.Position
 	// isAwaited is true once a want waits for the rebuild.
 	isAwaited bool
 }
@@ -163,11 +166,14 @@ func (s *Scheduler) handleStaleInstance(batch *model.Batch, name string) (needsT
 		for _, source := range job.Spec.Sources {
 			filters = append(filters, source.NewFilter(s.state.Realm, values))
 		}
+		timer := s.rebuildTimers[name]
+		timer.checkPosition = cmp.Or(timer.checkPosition, s.state.Position)
 		switch isComplete, err := s.environment.CheckSources(name, filters); {
 		case !isComplete:
 			return false, nil
 		case err != nil:
-			s.rebuildTimers[name].nextSourceCheck = s.environment.Monotonic + sourceRetryDelay
+			timer.nextSourceCheck, timer.isAwaited = s.environment.Monotonic+sourceRetryDelay, false
+			timer.failedCheckPosition, timer.checkPosition = timer.checkPosition, 0
 			if !strings.Contains(stale.Reason, unreadableSourcesNote) {
 				stale.Reason = model.FormatMessage("%s%s%v", stale.Reason, unreadableSourcesNote, err)
 				batch.Add(stream, api.AnyVersion, model.TypePartitionStale, stale)
