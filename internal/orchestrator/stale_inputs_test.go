@@ -157,3 +157,21 @@ func TestWantUsesAStaleInstanceOnlyIfItsSourcesAreUnreadableAfterIt(t *testing.T
 		require.NotEqual(t, stale.RunID, site.build(stale.Partition).RunID)
 	})
 }
+
+func TestStalePartitionIsRebuiltAfterItsJobIsRenamed(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.startWorker("w", 1)
+		site.applyJobs(hourlyRollupJob)
+		stale := site.build("site/rollup/1")
+		site.appendReading("sensor/1/a", "{}")
+		site.requireStale(stale.Partition)
+		call(t, site.DeleteJob, api.JobRequest{Name: "rollup"})
+		require.Equal(t, stale.RunID, site.build(stale.Partition).RunID, "without a job, no want waits for a rebuild")
+		advanceTime(time.Hour)
+		renamed := hourlyRollupJob
+		renamed.Name = "renamed"
+		site.applyJobs(renamed)
+		site.requireIdle()
+		site.requireRunCount(stale.Partition, 2)
+	})
+}

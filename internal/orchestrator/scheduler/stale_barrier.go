@@ -75,6 +75,9 @@ func (s *Scheduler) visitStaleInstances(names []string, visit func(name string, 
 		if stale == nil || !head.IsInstance(stale.RunID) {
 			continue
 		}
+		if job, _ := s.state.ActiveJobs().FindJob(name); job == nil {
+			continue // No rebuild is possible.
+		}
 		runPosition, err := s.readRunPosition(head)
 		if err != nil {
 			return err

@@ -18,6 +18,8 @@ const (
 	maxDelayFactor      = 10
 	// sourceRetryDelay is the time between the checks of a partition's unreadable sources.
 	sourceRetryDelay = 30 * time.Second
+	// jobAbsenceTimeout is how long a partition without a job stays stale, in case that job is applied again or under another name.
+	jobAbsenceTimeout = 7 * 24 * time.Hour
 	// consumerGracePeriod lets the next consumer start after the run that has delayed a rebuild.
 	consumerGracePeriod = 2 * time.Second
 	// maxRebuildsPerTaint keeps the list of paths within the size of a partition range.
@@ -73,11 +75,16 @@ func (s *Scheduler) isRebuildDue(name string, stale *model.Stale) bool {
 	if target := s.state.Targets[name]; now < max(timer.nextSourceCheck, timer.delayedUntil) || target != nil && target.Run != nil {
 		return false
 	}
+	job, _ := s.state.ActiveJobs().FindJob(name)
+	if job == nil {
+		// Such partitions must not fill model.MaxStalePartitions, which would stop the search.
+		return s.environment.RealmTime.Sub(stale.Since) >= jobAbsenceTimeout || len(s.state.Stale) > model.MaxStalePartitions/2
+	}
 	if stale.Immediate || timer.isAwaited {
 		return true
 	}
 	delay := defaultRebuildDelay
-	if job, _ := s.state.ActiveJobs().FindJob(name); job != nil && job.Info.RebuildDelay > 0 {
+	if job.Info.RebuildDelay > 0 {
 		delay = time.Duration(job.Info.RebuildDelay)
 	}
 	return now-timer.lastArrival >= delay || max(now-timer.firstArrival, s.environment.RealmTime.Sub(stale.Since))/maxDelayFactor >= delay
