@@ -62,6 +62,8 @@ func TestUnmirroredAppendFailsOnlyTheReadsThatWouldOmitIt(t *testing.T) {
 	}
 	_, err = store.ReadEvents(t.Context(), api.ReadEventsRequest{})
 	require.NoError(t, err)
+	_, err = store.ReadEvents(t.Context(), api.ReadEventsRequest{Filter: api.Filter{Origins: []string{"site"}}})
+	require.Equal(t, api.CodeUnavailable, api.CodeOf(err))
 
 	const manyStreamCount = 4200
 	for index := range manyStreamCount {

@@ -65,8 +65,12 @@ func (c *Client) prepareReplay(ctx context.Context, request *api.ReadEventsReque
 		return nil
 	}
 	prefix := request.Filter.LiteralPrefix()
-	if request.Realm != "" && len(prefix) <= len(request.Realm) {
-		prefix = request.Realm + "/"
+	realm := request.Realm
+	if origins := request.Filter.Origins; realm == "" && len(origins) == 1 && api.ValidateRealm(origins[0]) == nil {
+		realm = origins[0]
+	}
+	if realm != "" && len(prefix) <= len(realm) {
+		prefix = realm + "/"
 	}
 	return c.awaitOwnAppends(ctx, prefix, false)
 }
