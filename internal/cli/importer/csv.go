@@ -26,7 +26,7 @@ func splitRows(input *bufio.Reader, options *Options, add func(document) error) 
 			return nil
 		}
 		if _, isSyntaxError := errors.AsType[*csv.ParseError](err); isSyntaxError {
-			return newInputError("%v; the file must be UTF-8 with --delimiter %q", err, rows.Comma)
+			return newInputError("%v; the file must be UTF-8 with LF or CRLF line ends and --delimiter %q", err, rows.Comma)
 		}
 		if err != nil {
 			return err
