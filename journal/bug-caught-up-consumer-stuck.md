@@ -23,3 +23,9 @@ Retention still knows nothing of consumers, so one that is stopped for too long 
 ## Cost
 
 An idle consumer appends up to one event per minute and one per run.
+
+## Groups
+
+A group had the same fault for events that the node filters out, which its count of skipped events omitted. A member now saves
+its last token when it leaves, or a minute after its last record, if that is 16 events plus two per member ahead.
+`TestIdleGroupSavesItsProgressPastEventsThatTheNodeFiltersOut` in `internal/consumergroup` shows it.

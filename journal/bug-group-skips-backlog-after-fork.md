@@ -20,3 +20,9 @@ cursors in a group can only repeat work, because offsets never fall within a his
 ## Cost
 
 None.
+
+## A related repeat
+
+In a filtered copy only the cursor tells what a shard has processed, and a resolved fork raised the cursors of those events
+above it. They are now compared without offsets too. `TestShardOfAFilteredCopyCoversItsEventsAfterAResolvedFork` shows it.
+After a restore of the group's own realm, shards that are ahead of the others can still repeat events of a filtered copy.

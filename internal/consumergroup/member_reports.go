@@ -74,6 +74,9 @@ func (m *Member) buildReport() (_ report, markSaved func()) {
 	} else {
 		skipCount = current.savedSkipCount
 	}
+	if current.isAcknowledged() {
+		built.progress.scanned = current.lastToken
+	}
 	return built, func() {
 		current.saved, current.savedSkipCount = acknowledged.Cursor, skipCount
 		if hasLoadedTokens {

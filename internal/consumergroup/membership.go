@@ -102,7 +102,11 @@ func (g *group) submitReport(ctx context.Context, sent report) error {
 		if err := g.checkGrants(next.settings); err != nil {
 			return err
 		}
-		hasAdvanced := next.saveProgress(sent.id, sent.progress)
+		now, own, made := g.readClock(), next.members[sent.id], sent.progress
+		if (sent.isLeaving || now.Sub(own.RenewedAt).Abs() >= scanSaveInterval) && next.isScanWorthSaving(sent.id, made.scanned) {
+			made.token = made.scanned
+		}
+		hasAdvanced := next.saveProgress(sent.id, made)
 		if sent.isLeaving {
 			delete(next.members, sent.id)
 			return nil
@@ -110,7 +114,6 @@ func (g *group) submitReport(ctx context.Context, sent report) error {
 		if sent.isDrained {
 			next.releaseShards(sent.id)
 		}
-		now, own := g.readClock(), next.members[sent.id]
 		if hasAdvanced || own.isSuspected() || sent.needsLease && now.Sub(own.RenewedAt).Abs() >= next.renewalInterval() {
 			next.renewLease(sent.id, now.Time)
 		}

@@ -115,6 +115,8 @@ func (p Poller) readShards(ctx context.Context, g *group, limit int, deadline ti
 		sent := report{isDrained: true, needsLease: len(page.Events) > 0}
 		if len(page.Events) == 0 && opened.skipCount >= maxUnsavedSkips {
 			sent.progress, opened.skipCount = progress{version: start.version, token: opened.request.Token}, 0
+		} else if len(page.Events) == 0 {
+			sent.progress = progress{version: start.version, scanned: opened.request.Token}
 		}
 		if err = g.loadState(ctx); err == nil {
 			err = p.submitReport(ctx, g, sent)

@@ -2,9 +2,16 @@ package consumergroup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/history"
+)
+
+// A member also saves its progress past events that it has skipped, because retention may delete those.
+const (
+	minScanSaveSkips = 16
+	scanSaveInterval = time.Minute
 )
 
 // progress says that a member has processed the events up to token, of the shards that it owned at version.
@@ -14,6 +21,8 @@ type progress struct {
 	version api.Version
 	// token is empty for no progress, and otherwise valid.
 	token api.Token
+	// scanned, unless it is empty, is a token like that, whose save can wait.
+	scanned api.Token
 	// loadedTokens are an application's own tokens by shard index. After a crash they are ahead of the group's.
 	loadedTokens map[int]api.Token
 }
@@ -35,6 +44,14 @@ func (s *state) saveProgress(id string, made progress) (hasAdvanced bool) {
 		}
 	}
 	return hasAdvanced
+}
+
+// isScanWorthSaving reports whether token is so far ahead of a shard of member id that the saves of all members cannot be the cause.
+func (s *state) isScanWorthSaving(id string, token api.Token) bool {
+	reached := decodeToken(token).Cursor
+	return slices.ContainsFunc(s.listShards(id), func(index int) bool {
+		return reached >= decodeToken(s.shards[index].Token).Cursor+api.Cursor(minScanSaveSkips+2*len(s.members))
+	})
 }
 
 // advanceToken returns the token of a shard that covers saved and reached. It is restricted to origins unless that is empty.

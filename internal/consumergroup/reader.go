@@ -83,15 +83,21 @@ func (r *reader) encodeEarliestToken() api.Token {
 	return earliest.Encode()
 }
 
-// coversEvent reports whether the shard has processed event, whose cursor is of cursorHistory.
-func (s *shardStart) coversEvent(event *api.Event, cursorHistory api.HistoryID, point *history.Point) bool {
+// coversEvent reports whether the shard has processed event, whose cursor is of cursorHistory, in a page that ends with cursorOffset.
+func (s *shardStart) coversEvent(event *api.Event, cursorHistory api.HistoryID, cursorOffset api.Cursor, point *history.Point) bool {
 	// In a filtered copy, a new event can have an earlier position.
-	return s.token.History == cursorHistory && event.Cursor <= s.token.Cursor || event.Position <= point.Position && point.Holder == 0
+	if event.Position <= point.Position && point.Holder == 0 {
+		return true
+	}
+	// The difference wraps around for an event with an earlier offset.
+	index, isKnown := s.token.FindCursorIndex()
+	return s.token.History == cursorHistory && (event.Cursor <= s.token.Cursor || isKnown && event.Cursor-cursorOffset <= index)
 }
 
 // selectEvents removes the events of page that the reader does not deliver, and advances the request.
 func (r *reader) selectEvents(ctx context.Context, store api.Store, page *api.EventPage) error {
 	selectedCount, isByStream := 0, len(r.starts[r.indexes[0]].origins) == 0
+	cursorOffset := decodeToken(page.Token).Offset
 	var points [api.MaxGroupShards]history.Point
 	for run := range history.SplitRuns(page.Events) {
 		realm, _ := api.SplitStream(run[0].Stream)
@@ -106,7 +112,7 @@ func (r *reader) selectEvents(ctx context.Context, store api.Store, page *api.Ev
 				if start != nil && point.Realm != realm {
 					*point = start.token.FindPoint(realm)
 				}
-				if start == nil || start.coversEvent(event, page.History, point) {
+				if start == nil || start.coversEvent(event, page.History, cursorOffset, point) {
 					continue
 				}
 			}

@@ -106,3 +106,33 @@ func TestEarliestTokenIgnoresTheOffsetOfAResolvedFork(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleGroupSavesItsProgressPastEventsThatTheNodeFiltersOut(t *testing.T) {
+	runForEachShardKey(t, func(t *testing.T, f *fixture) {
+		f.options.Types = []string{"Alarm"}
+		member := f.startMembers(1)[0]
+		for _, waitForSave := range []func(){func() { time.Sleep(2 * scanSaveInterval) }, func() { require.NoError(t, member.Close()) }} {
+			f.appendRound()
+			head, err := f.hq.ReadEvents(t.Context(), api.ReadEventsRequest{})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			waitForSave()
+			for _, item := range f.loadState().usedShards() {
+				require.GreaterOrEqual(t, decodeToken(item.Token).Cursor, head.Cursor)
+			}
+		}
+	})
+}
+
+func TestShardOfAFilteredCopyCoversItsEventsAfterAResolvedFork(t *testing.T) {
+	const offset = history.MinOffsetStep + 7
+	saved := history.Token{Cursor: 10, Points: []history.Point{{Realm: "site", Position: 10, Holder: 5}}}
+	opened := newReader(&state{settings: &api.GroupSettings{ShardBy: api.ShardByStream}, shards: []shard{{Token: saved.Encode()}}}, []int{0})
+	page := api.EventPage{
+		Events: []api.Event{{Stream: "site/a", Position: 10, Cursor: offset + 10}, {Stream: "site/a", Position: 3, Cursor: offset + 11}},
+		Token:  (&history.Token{Cursor: offset + 11, Offset: offset}).Encode(),
+	}
+	require.NoError(t, opened.selectEvents(t.Context(), nil, &page))
+	require.Len(t, page.Events, 1)
+	require.EqualValues(t, offset+11, page.Events[0].Cursor)
+}
