@@ -6,12 +6,13 @@ Both histories acknowledged version 0 of one stream.
 **Cause.** Bootstrap asked only configured members. The node answered the probes of its real peers, but never probed them.
 
 **Fix.** A node probes every sender with a later membership, so the empty node joins. Bootstrap is refused while an unconfigured
-node with a realm ID sends messages. If `init` precedes the first probe, the new realm refuses requests while more foreign nodes probe it than it has voters.
-Delaying every bootstrap by two probe intervals was rejected: it would not cover a partition either.
+node with a realm ID sends messages. A configuration of one or two nodes is bootstrapped no earlier than 1.5 s after the start, by when such a node has been probed.
+If a partition hides the peers, the new realm refuses requests while more foreign nodes probe it than it has voters.
 
-**Tests.** `TestEmptyNodeJoinsPeersThatItsConfigurationLacks`, `TestBootstrapIsRefusedWhileAnUnconfiguredPeerHasARealm` and
+**Tests.** `TestEmptyNodeJoinsPeersThatItsConfigurationLacks`, `TestBootstrapOfASmallRealmWaitsForTheFirstMessagesOfItsPeers`,
+`TestBootstrapIsRefusedWhileAnUnconfiguredPeerHasARealm` and
 `TestNewRealmRefusesRequestsWhileALargerOneListsItsNode` failed before.
 
-**Cost.** A surviving node of a lost realm must be stopped before its peers are founded again.
+**Cost.** That delay. A surviving node of a lost realm must be stopped before its peers are founded again.
 
-**Limit.** Between such an `init` and the first probes, the new realm acknowledges appends.
+**Limit.** Between an `init` in a partition and its end, the new realm acknowledges appends.

@@ -17,3 +17,6 @@ so nodes with a known boot epoch are exempt. Letting any node end on a contradic
 **Cost.** A realm whose directories were all copied or touched resumes no earlier than 5 s after the start, also one of a single node.
 
 **Limit.** With both the disk and `members` from before the growth, and no contact for 5 s, nothing tells the node from a realm of one that was moved.
+
+**Simulation.** Both random consensus tests passed 600 new seeds after this change, 300 after the [changes to elections](bug-restart-loop-blocks-election.md),
+and 1,300 after the [vote floor of a corrupt WAL](bug-one-wal-sector-on-three-nodes.md).

@@ -110,7 +110,7 @@ func (c Config) validateMembers() error {
 }
 
 // Load opens the directory, restores the state machine and returns the two parts
-// that a driver runs. It starts no goroutine and ignores Network and Now.
+// that a driver runs. It starts no goroutine and uses neither Network nor Now.
 func Load(config Config, random *rand.Rand) (*core.Core, *disk.Disk, error) {
 	if err := config.validateMembers(); err != nil {
 		return nil, nil, err
@@ -144,6 +144,6 @@ func Load(config Config, random *rand.Rand) (*core.Core, *disk.Disk, error) {
 		Formats: config.Formats, Node: config.Node, Members: config.Members, Random: random, Logger: logger,
 		GracePeriod: config.GracePeriod, ClockStepDelay: config.ClockStepDelay, HasLinks: config.HasLinks,
 		CheckpointBytes: config.CheckpointBytes, CheckpointEntries: config.CheckpointEntries, Memory: config.Memory,
-		Deleter: deleter, IsBelowReserve: config.IsBelowReserve, IsInstallIncomplete: isInstallIncomplete,
+		AcceptsPeers: config.Network != nil, Deleter: deleter, IsBelowReserve: config.IsBelowReserve, IsInstallIncomplete: isInstallIncomplete,
 	}, stored, machineLost), storage, nil
 }

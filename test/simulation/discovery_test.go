@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/transport"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
@@ -105,6 +106,13 @@ func TestBootstrapIsRefusedWhileAnUnconfiguredPeerHasARealm(t *testing.T) {
 	simulation.CutPower(added[1:]...)
 	restartOnDisk(first, vfs.NewMemory())
 	r.RunFor(2 * time.Second)
+	require.ErrorContains(t, r.awaitFuture(first, startBootstrap), "already founded")
+}
+
+func TestBootstrapOfASmallRealmWaitsForTheFirstMessagesOfItsPeers(t *testing.T) {
+	r, first, _, _ := growFromOneNode(t)
+	first.Config.Network = &transport.Endpoint{}
+	restartOnDisk(first, vfs.NewMemory())
 	require.ErrorContains(t, r.awaitFuture(first, startBootstrap), "already founded")
 }
 

@@ -73,6 +73,13 @@ func (t *peerTable) findUnconfiguredRealmNode() *peer {
 	return nil
 }
 
+// awaitsFirstMessages reports whether a running realm that lists this empty node may not have reached it yet. The configured
+// nodes must all be empty to bootstrap, so such a realm has a majority only if they are few.
+func (c *Core) awaitsFirstMessages() bool {
+	const maxMinorityCount, firstMessageTimeout = 2, 3 * probeInterval / 2
+	return c.config.AcceptsPeers && len(c.config.Members) <= maxMinorityCount && c.now < firstMessageTimeout
+}
+
 // isOutnumbered reports whether the non-members that send messages with another realm ID exceed the
 // voters. This node was then bootstrapped again while it was a member of a larger realm, which still runs.
 func (t *peerTable) isOutnumbered() bool {
