@@ -187,3 +187,29 @@ func TestPipeAppendsTheRowsBeforeAMalformedOne(t *testing.T) {
 		require.Equal(t, map[Format]int{FormatCSV: 2, FormatCloudEvents: 1}[options.Format], summary.AppendedCount)
 	}
 }
+
+// expireConditions appends another writer's event before each of the first count conditional appends to logStream,
+// and runs action before the next append of lines.
+func (f *logFixture) expireConditions(count int, action func()) {
+	f.runBeforeAppend("T", func() {
+		if count == 0 {
+			action()
+			return
+		}
+		_, err := contendedStore{f.store}.Append(f.t.Context(), api.StreamAppend{Stream: logStream, ExpectedVersion: api.AnyVersion})
+		require.NoError(f.t, err)
+		f.expireConditions(count-1, action)
+	})
+}
+
+func TestConcurrentImportsIntoAContendedStreamStoreEachLineOnce(t *testing.T) {
+	f := newLogFixture(t)
+	f.writeFile(formatNumbers(0, 100))
+	f.expireConditions(maxConditionalAttempts, func() {
+		f.writeFile(formatNumbers(0, 200))
+		f.requireImport()
+	})
+	f.requireImport()
+	require.Equal(t, formatNumbers(0, 200)+formatNumbers(0, 100), f.readStream(), "remove this known issue if each line is stored once")
+	t.Skip("expected to fail: the last attempt of an import into a contended stream is unconditional")
+}
