@@ -31,7 +31,8 @@ const (
 //  2. TryReserve refuses an owner that holds as much as is still free, so n such owners leave 1/(n+1) to the others.
 //  3. Reserve waits. Owners take turns, and the reservations of one owner are granted in order.
 //  4. If reservations wait while three quarters of their class are bytes that clients do not read, the
-//     connection with the oldest is closed, once those are stallTimeout old, unless they only wait for a slow link. Ending only
+//     connection with the oldest is closed, once those are stallTimeout old, unless they wait for a slow link within the older half
+//     of the class. So slow clients finish in turn, and the other half keeps serving the queue. Ending only
 //     the call would free nothing: gRPC queues a call's status behind its unsent messages.
 type Budget struct {
 	livePages               *rate.Limiter
@@ -238,20 +239,28 @@ func (b *Budget) evictStalledClient(state *classState) bool {
 }
 
 func (b *Budget) findStalledClient(state *classState) *Client {
-	if state.turns.Len() == 0 || state.unsentBytes <= (state.usedBytes+b.countFreeBytes(state))/4*3 && state.unsentBytes < state.usedBytes {
+	limitBytes := state.usedBytes + b.countFreeBytes(state)
+	if state.turns.Len() == 0 || state.unsentBytes <= limitBytes/4*3 && state.unsentBytes < state.usedBytes {
 		return nil
 	}
-	isDraining := map[*Client]bool{}
+	isSpared, sparedBytes := map[*Client]bool{}, int64(0)
 	for element := state.unsent.Front(); element != nil; element = element.Next() {
 		unsent := element.Value.(*Reservation)
 		if time.Since(unsent.unsentSince) < stallTimeout {
 			break
 		}
 		client := unsent.owner.(*Client)
-		if !isDraining[client] && !client.isDraining() {
+		if isSpared[client] {
+			continue
+		}
+		holder := state.findOrAddAccount(client)
+		sparedBytes += holder.usedBytes
+		delaysOnlyItself := state.turns.Len() == 1 && holder.turn != nil
+		state.removeIfUnused(holder)
+		if sparedBytes > limitBytes/2 && !delaysOnlyItself || !client.isDraining() {
 			return client
 		}
-		isDraining[client] = true
+		isSpared[client] = true
 	}
 	return nil
 }

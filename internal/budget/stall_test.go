@@ -71,23 +71,31 @@ func dialBackloggedClient(t *testing.T, listener *Listener) (client *Client, rem
 	return client, remote
 }
 
-func TestEvictionSkipsAClientThatIsReceivingItsPage(t *testing.T) {
-	budget := New(DefaultCapacity)
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer socket.Close()
-	listener := budget.WrapListener(socket, 10)
-	_, reading := dialBackloggedClient(t, listener)
-	stalled, _ := dialBackloggedClient(t, listener)
-	state := &budget.classes[Read]
-	state.turns.PushBack(&account{})
-	defer state.turns.Init()
-	// The reading client has the older page, so it is selected first unless it is skipped.
-	require.Eventually(t, func() bool {
-		_, err := reading.Read(make([]byte, 1<<20))
-		assert.NoError(t, err)
-		budget.mutex.Lock()
-		defer budget.mutex.Unlock()
-		return budget.findStalledClient(state) == stalled
-	}, time.Minute, 10*time.Millisecond)
+func TestEvictionSparesReceivingClientsOnlyWithinHalfOfTheClass(t *testing.T) {
+	for _, isSecondReading := range []bool{false, true} {
+		budget := New(DefaultCapacity)
+		socket, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer socket.Close()
+		listener := budget.WrapListener(socket, 10)
+		_, firstRemote := dialBackloggedClient(t, listener)
+		second, secondRemote := dialBackloggedClient(t, listener)
+		readers := []net.Conn{firstRemote}
+		if isSecondReading {
+			readers = append(readers, secondRemote)
+		}
+		state := &budget.classes[Read]
+		state.turns.PushBack(&account{})
+		defer state.turns.Init()
+		// The first client has the older page, so it is selected unless it is spared.
+		require.Eventually(t, func() bool {
+			for _, reader := range readers {
+				_, err := reader.Read(make([]byte, 1<<20))
+				assert.NoError(t, err)
+			}
+			budget.mutex.Lock()
+			defer budget.mutex.Unlock()
+			return second.isDraining() == isSecondReading && budget.findStalledClient(state) == second && second.isDraining() == isSecondReading
+		}, time.Minute, 10*time.Millisecond)
+	}
 }
