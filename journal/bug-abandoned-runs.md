@@ -14,3 +14,6 @@ unlocked directory of its user, and deletes it. Unfinished files in the output d
 
 **Cost.** Outside the systemd unit, such a process still survives if no worker starts again in that directory: ending it needs a cgroup or a
 PID namespace. Directories of the earlier release have no lock and are left alone.
+
+**A regression.** A second model tester deleted an idle worker's directory. The worker recreated it, but locked it only during a run, so a
+starting worker killed its supervisor. A worker now keeps its newest lock. `TestIdleWorkerKeepsADirectoryThatItHasRecreated` shows it.

@@ -14,3 +14,6 @@ step fails after four lease timeouts without progress; a wait for the store is n
 
 **Cost.** A job has less time if its inputs are slow to copy. A blocked step keeps a thread until the disk answers. A large output is synced
 every 64 MiB.
+
+**A second path.** Another model tester found that the search for lost inputs after a failed launch opened the stalled file again, outside the
+watchdog. It now runs under it, and not after a stall. `TestRunWithoutATimeoutEndsIfItsInputIsBlocked` shows it.

@@ -162,7 +162,7 @@ func (e *execution) produceResult(runContext context.Context, files *workspace, 
 		outcome = model.NewRunFailure(model.ReasonInputsDeleted, "%v", err)
 	case err != nil:
 		outcome = model.NewRunFailure(model.ReasonLaunchFailed, "%v", err)
-		outcome.AbsentInputs = files.listAbsentInputs()
+		outcome.AbsentInputs = files.findAbsentInputs(ctx)
 	case exit.LaunchError != "":
 		outcome = model.NewRunFailure(model.ReasonLaunchFailed, "%s", exit.LaunchError)
 	case isLeaseLapsed:

@@ -2,6 +2,7 @@ package worker_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,6 +18,7 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/worker"
+	"github.com/kolvana/realmlog/internal/orchestrator/worker/supervisor"
 )
 
 func TestRunWhoseFilesAreLostDoesNotSucceed(t *testing.T) {
@@ -129,6 +131,39 @@ func TestTimeoutEndsARunWhoseInputCopyIsBlocked(t *testing.T) {
 	run := f.awaitRun("a")
 	require.Equal(t, model.ReasonTimeout, run.Reason)
 	require.Contains(t, run.Message, "still copying")
+}
+
+func TestRunWithoutATimeoutEndsIfItsInputIsBlocked(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, shortLeaseTimeout)
+	f.startWorker("w")
+	f.startJob("large", `head -c 16777217 /dev/zero > "$REALMLOG_OUTPUT"`)
+	// Opening a FIFO blocks until it has a writer.
+	path := filepath.Join(f.directory, "outputs-w", filepath.Base(f.awaitOutput("large").URI))
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, unix.Mkfifo(path, 0o600))
+	defer func() {
+		writer, err := os.OpenFile(path, os.O_RDWR, 0)
+		require.NoError(t, errors.Join(err, os.Remove(path), writer.Close()))
+	}()
+	f.startJob("a", "true", setInputs("large"))
+	require.Contains(t, f.awaitRun("a").Message, "no progress")
+}
+
+func TestIdleWorkerKeepsADirectoryThatItHasRecreated(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	f.startWorker("w")
+	f.startJob("cleaner", `rm -r "${PWD%/*}"`)
+	f.awaitRun("cleaner")
+	f.startJob("a", `printf %s "$PWD" > "$REALMLOG_OUTPUT"`)
+	directory := string(f.awaitOutput("a").Data)
+	require.True(t, buildtest.PollUntil(func() bool {
+		_, err := os.Stat(directory)
+		return os.IsNotExist(err)
+	}))
+	supervisor.RemoveAbandoned(filepath.Join(f.directory, "work"))
+	require.DirExists(t, filepath.Dir(directory))
 }
 
 func TestInputWhosePathIsADirectoryOfOthersHasAFile(t *testing.T) {

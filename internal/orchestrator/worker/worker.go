@@ -67,7 +67,7 @@ type worker struct {
 	// currentName starts as Name, and changes only if hasDerivedName is true.
 	currentName    atomic.Pointer[string]
 	hasDerivedName bool
-	scratch        supervisor.Scratch
+	scratch        *supervisor.Scratch
 	supervisor     *supervisor.Supervisor
 	codeCache      jobcode.Cache
 	httpEndpoint   atomic.Pointer[httpEndpoint]
@@ -97,11 +97,10 @@ func Run(ctx context.Context, config Config) error {
 	if err := w.validate(); err != nil {
 		return err
 	}
-	scratchLock, err := w.startSupervisor()
-	if err != nil {
+	if err := w.startSupervisor(); err != nil {
 		return err
 	}
-	defer scratchLock.Close()
+	defer w.scratch.Unlock()
 	defer w.supervisor.Close()
 	w.codeCache.Directory = filepath.Join(cmp.Or(w.StateDirectory, w.scratch.Path), "realmlog-code-cache")
 	stopping, stop := context.WithCancelCause(ctx)
@@ -129,23 +128,24 @@ func Run(ctx context.Context, config Config) error {
 	return context.Cause(stopping)
 }
 
-func (w *worker) startSupervisor() (scratchLock *os.File, err error) {
+func (w *worker) startSupervisor() error {
 	parent, err := filepath.Abs(cmp.Or(w.WorkDirectory, os.TempDir()))
 	if err == nil {
 		w.scratch = supervisor.NewScratch(parent)
-		scratchLock, err = w.scratch.Lock()
+		err = w.scratch.Lock()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("create the work directory: %w", err)
+		return fmt.Errorf("create the work directory: %w", err)
 	}
 	w.supervisor, err = supervisor.Start(w.scratch)
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(w.scratch.Path), scratchLock.Close())
+		defer w.scratch.Unlock()
+		return errors.Join(err, os.RemoveAll(w.scratch.Path))
 	}
 	// Nothing waits for these, because a stalled mount or a process that is blocked on it would keep the worker from serving.
 	go supervisor.RemoveAbandoned(parent)
 	go removePartialOutputs(w.OutputDirectory)
-	return scratchLock, nil
+	return nil
 }
 
 func (w *worker) serveAssignments(ctx context.Context) error {

@@ -44,12 +44,12 @@ type workspace struct {
 	scheduled                  *model.RunScheduled
 	watchdog                   *fileWatchdog
 	// directoryFile keeps the inode number of directory from being reused.
-	directoryFile, scratchLock *os.File
+	directoryFile *os.File
 }
 
-func (w *workspace) create(scratch supervisor.Scratch, reader model.Reader, cache *jobcode.Cache) (err error) {
+func (w *workspace) create(scratch *supervisor.Scratch, reader model.Reader, cache *jobcode.Cache) (err error) {
 	// A cleaner of temporary files may have deleted scratch and its lock while the worker was idle.
-	if w.scratchLock, err = scratch.Lock(); err != nil {
+	if err := scratch.Lock(); err != nil {
 		return err
 	}
 	if w.directory, err = os.MkdirTemp(scratch.Path, ""); err != nil {
@@ -83,8 +83,7 @@ func (w *workspace) remove() {
 	if err := supervisor.RemoveTree(w.directory); err != nil {
 		slog.Warn("could not delete a run's directory", "error", err)
 	}
-	// The files are nil if create has failed.
-	_, _ = w.directoryFile.Close(), w.scratchLock.Close()
+	_ = w.directoryFile.Close() // It is nil if create has failed.
 }
 
 // writeCode gives the run its own copy of the job's directory, so that it cannot change the code of another.

@@ -53,7 +53,7 @@ type Job struct {
 }
 
 // Start starts a supervisor process, which deletes scratch when it ends.
-func Start(scratch Scratch) (*Supervisor, error) {
+func Start(scratch *Scratch) (*Supervisor, error) {
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
