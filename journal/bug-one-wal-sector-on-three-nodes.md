@@ -9,6 +9,9 @@ new WAL starts with the term, the last readable state and the end of the lost lo
 
 Reusing the damage of a lost tail was rejected by reasoning: a majority with that damage lowers its floor to the latest reachable log, which here could be empty.
 
+The first version caused a hang, which a second model tester found. Peers took such a node for intact, so a moved directory with the only whole log waited for
+an "intact majority" without one. Answers now say that a node has only a floor (`TestCopyWithAllEntriesDoesNotWaitForANodeThatHasOnlyAVoteFloor`).
+
 **Tests.** `TestMajorityWithDamagedEarlierRecordsElectsOnlyAPeerWithAllEntries` failed before. `TestOldFilesWithADamagedRecordGiveNoVote` guards the opposite.
 The simulation's rule that a damaged node never votes now exempts a node with such a floor; its checks of the history are unchanged.
 

@@ -89,3 +89,17 @@ func TestOldFilesWithADamagedRecordGiveNoVote(t *testing.T) {
 	r.damageEarlierRecord(c, marker)
 	r.requireNoLeader(c, d, e)
 }
+
+func TestCopyWithAllEntriesDoesNotWaitForANodeThatHasOnlyAVoteFloor(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	nodes := r.bootstrapRealm(3)
+	damaged, copied, lagging := nodes[0], nodes[1], nodes[2]
+	marker := r.commitMarker(damaged, "early entry")
+	lagging.CutPower()
+	r.commit(damaged)
+	r.RunFor(time.Second)
+	damaged.CutPower()
+	r.damageEarlierRecord(damaged, marker)
+	restartOnDisk(copied, copied.FS.Copy())
+	r.requireWholeHistory(nodes...)
+}

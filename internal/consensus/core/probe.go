@@ -58,7 +58,7 @@ func (c *Core) answerProbe(prober *peer, probe *wire.Probe) {
 		LastIndex: c.log.lastIndex(), LastTerm: c.log.termAt(c.log.lastIndex()), SyncLatency: c.writer.estimateSyncLatency(),
 		Unreachable: c.peers.listUnreachableVoters(), DurableMembershipIndex: durable.Membership.Index, SuffixDamage: c.recovery.findSuffixDamage(),
 		HasLeader: c.leader != raft.None, Formats: c.config.Formats, IsTaskStalled: c.isTaskStalled(),
-		IsBelowReserve: c.config.IsBelowReserve(), IsUnregistered: c.recovery.phase != phaseRegistered,
+		IsBelowReserve: c.config.IsBelowReserve(), IsUnregistered: c.recovery.phase != phaseRegistered, HasOnlyVoteFloor: c.recovery.hasOnlyVoteFloor(),
 	}
 	answer.Clock = c.buildClockReport()
 	if c.applier.install != nil {

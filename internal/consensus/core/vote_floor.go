@@ -60,7 +60,8 @@ func (r *recovery) learnVoteFloor(localLast wire.EntryID) {
 	}
 	isIntact := func(name string) bool {
 		voter := r.peers.find(name)
-		return voter != nil && r.peers.isReachable(name) && voter.answer.SuffixDamage == 0 && !voter.answerHeader.Flags.Has(wire.FlagDamaged)
+		return voter != nil && r.peers.isReachable(name) && voter.answer.SuffixDamage == 0 &&
+			!voter.answer.HasOnlyVoteFloor && !voter.answerHeader.Flags.Has(wire.FlagDamaged)
 	}
 	hasSameDamage := func(name string) bool {
 		voter := r.peers.find(name)

@@ -54,6 +54,8 @@ type Answer struct {
 	HasLeader bool `json:"has_leader,omitempty"`
 	// SuffixDamage is the node's Damage if all of it is within the constant SuffixDamage.
 	SuffixDamage Damage `json:"suffix_damage,omitempty"`
+	// HasOnlyVoteFloor means that the node has lost its log, although it votes and so does not set FlagDamaged.
+	HasOnlyVoteFloor bool `json:"has_only_vote_floor,omitempty"`
 	// IsTaskStalled asks the leader for an optional Snapshot.
 	IsTaskStalled bool `json:"is_task_stalled,omitempty"`
 	// IsBelowReserve means that the node refuses appends for lack of free space.
