@@ -27,6 +27,11 @@ test:
 test-overloaded:
 	GOMAXPROCS=$$((2 * $$(nproc))) $(SYNCTEST_ENVIRONMENT) go test -count=1 -timeout 0 $(TEST_FLAGS) $$(go list ./... | grep -v /test/simulation)
 
+# Shows each bug under "Known issues" in the README. A test fails if its bug is gone.
+.PHONY: test-known-issues
+test-known-issues:
+	go test -count=1 -v -run '^TestKnownIssue' $$(grep -rl --include='*_test.go' '^func TestKnownIssue' ./api ./client ./internal ./test | sed 's|/[^/]*$$||' | sort -u)
+
 .PHONY: lint
 lint:
 	CGO_ENABLED=0 GOOS=darwin go build ./client

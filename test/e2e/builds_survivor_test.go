@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -39,8 +40,7 @@ func TestRestartedWorkerKillsTheDescendantThatSurvivedItsPredecessor(t *testing.
 	descendant.AwaitExit(t)
 }
 
-func TestDescendantDiesWithItsWorkerAndSupervisorWithoutARestart(t *testing.T) {
-	if _, descendant := killWorkerAndSupervisor(t); descendant.CountAlive() > 0 {
-		t.Skip("expected to fail: without a cgroup, nothing kills a descendant that has called setsid until a worker starts again")
-	}
+func TestKnownIssueDescendantDiesWithItsWorkerAndSupervisorWithoutARestart(t *testing.T) {
+	_, descendant := killWorkerAndSupervisor(t)
+	knownissue.ExpectFailure(t, descendant.CountAlive() == 0, "without a cgroup, nothing kills a descendant that has called setsid until a worker starts again")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 )
 
@@ -202,7 +203,7 @@ func (f *logFixture) expireConditions(count int, action func()) {
 	})
 }
 
-func TestConcurrentImportsIntoAContendedStreamStoreEachLineOnce(t *testing.T) {
+func TestKnownIssueConcurrentImportsIntoAContendedStreamStoreEachLineOnce(t *testing.T) {
 	f := newLogFixture(t)
 	f.writeFile(formatNumbers(0, 100))
 	f.expireConditions(maxConditionalAttempts, func() {
@@ -210,6 +211,5 @@ func TestConcurrentImportsIntoAContendedStreamStoreEachLineOnce(t *testing.T) {
 		f.requireImport()
 	})
 	f.requireImport()
-	require.Equal(t, formatNumbers(0, 200)+formatNumbers(0, 100), f.readStream(), "remove this known issue if each line is stored once")
-	t.Skip("expected to fail: the last attempt of an import into a contended stream is unconditional")
+	knownissue.ExpectFailure(t, f.readStream() == formatNumbers(0, 200), "the last attempt of an import into a contended stream is unconditional")
 }

@@ -6,11 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
 
-func TestKeptVersionContinuesAfterASecondRestoreOfOneBackup(t *testing.T) {
+func TestKnownIssueKeptVersionContinuesAfterASecondRestoreOfOneBackup(t *testing.T) {
 	site := machinetest.NewRealm(t, "site", 0)
 	site.Commit(machine.EncodeAppend(machinetest.NewAppend("site/log", "kept")))
 	backup, request := api.BackupRequest{Realm: "site"}, api.ReadStreamRequest{Stream: "site/log"}
@@ -18,6 +19,5 @@ func TestKeptVersionContinuesAfterASecondRestoreOfOneBackup(t *testing.T) {
 	require.NoError(t, err)
 	request.Advance(page)
 	_, err = restoreBackup(t, site, backup, "second", "").View().ReadStream(request)
-	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err), "remove this known issue if the read continues")
-	t.Skip("expected to fail: a page has the latest history, which another restore of the same backup does not know")
+	knownissue.ExpectFailure(t, err == nil, "a page has the latest history, which another restore of the same backup does not know")
 }
