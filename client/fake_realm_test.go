@@ -46,7 +46,7 @@ func (r *fakeRealm) advanceTerm() string {
 
 type fakeNode struct {
 	httpConnectionCount, statusCallCount atomic.Int64
-	hasMirror                            atomic.Bool
+	hasMirror, isUnready                 atomic.Bool
 
 	service.Backend
 	realm  *fakeRealm
@@ -63,7 +63,7 @@ func startFakeRealm(t *testing.T, name string, script appendScript) *fakeRealm {
 		require.NoError(t, err)
 		address, err := node.link.AddRoute("", listener.Addr().String())
 		require.NoError(t, err)
-		server := grpcapi.NewServer(grpcapi.Config{Backend: node, StatusChanged: realm.termChanged.Changed})
+		server := grpcapi.NewServer(grpcapi.Config{Backend: node, Maintenance: fakeMaintenance{node: node}, StatusChanged: realm.termChanged.Changed})
 		go func() { _ = server.Serve(node.budget.WrapListener(listener, 100)) }()
 		t.Cleanup(server.Stop)
 		// This runs first, because Stop waits for a handshake that the link has blocked.
@@ -88,7 +88,7 @@ func (n *fakeNode) BriefStatus(ctx context.Context) (api.Status, error) {
 		n.statusCallCount.Add(1)
 	}
 	term, members := n.realm.term.Load(), n.realm.members
-	status := api.Status{Realm: n.realm.name, Node: members[n.index].Name, State: api.StateFollower, Leader: members[term%3].Name, Term: term, Ready: true, Members: members}
+	status := api.Status{Realm: n.realm.name, Node: members[n.index].Name, State: api.StateFollower, Leader: members[term%3].Name, Term: term, Ready: !n.isUnready.Load(), Members: members}
 	if status.Node == status.Leader {
 		status.State = api.StateLeader
 	}

@@ -22,13 +22,17 @@ func (c *Client) runLongCall(ctx context.Context, kind callKind, call func(conte
 	if err != nil {
 		return err
 	}
+	return session.runLongCall(ctx, kind, call)
+}
+
+func (s *session) runLongCall(ctx context.Context, kind callKind, call func(context.Context, pb.MaintenanceClient) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	err = call(ctx, pb.NewMaintenanceClient(session.node.connection))
+	err := call(ctx, pb.NewMaintenanceClient(s.node.connection))
 	if _, isLocal := errors.AsType[*api.Error](err); err == nil || isLocal {
 		return err
 	}
-	return session.classifyError(err, kind)
+	return s.classifyError(err, kind)
 }
 
 // wrapLocalError gives an error of the caller's reader or writer a code, and keeps it in the chain.
@@ -50,7 +54,8 @@ func (c *Client) Verify(ctx context.Context) (report api.VerifyReport, err error
 
 // Backup implements api.Maintenance. After an error, what output has received is incomplete.
 func (c *Client) Backup(ctx context.Context, request api.BackupRequest, output io.Writer) error {
-	return c.runLongCall(ctx, readCall, func(ctx context.Context, maintenance pb.MaintenanceClient) error {
+	hasOutput := false
+	download := func(ctx context.Context, maintenance pb.MaintenanceClient) error {
 		stream, err := maintenance.Backup(ctx, protoconv.ToMessage(request, &pb.BackupRequest{}))
 		if err != nil {
 			return err
@@ -62,11 +67,24 @@ func (c *Client) Backup(ctx context.Context, request api.BackupRequest, output i
 			} else if err != nil {
 				return err
 			}
+			hasOutput = true
 			if _, err := output.Write(chunk.Data); err != nil {
 				return wrapLocalError("write", err)
 			}
 		}
-	})
+	}
+	session, err := c.router.acquireSession(ctx)
+	if err != nil {
+		return err
+	}
+	err = session.runLongCall(ctx, readCall, download)
+	if hasOutput || api.CodeOf(err) != api.CodeUnavailable {
+		return err
+	}
+	if fallback := c.router.fallbacks.Load().openSession(ctx, session.node); fallback != nil {
+		return fallback.runLongCall(ctx, readCall, download)
+	}
+	return err
 }
 
 // CheckRestoreTarget implements api.Maintenance.
@@ -113,12 +131,12 @@ func sendBackup(stream pb.Maintenance_RestoreClient, request api.RestoreRequest,
 
 // FenceMirror implements api.Maintenance.
 func (c *Client) FenceMirror(ctx context.Context, request api.FenceRequest) (api.Incarnation, error) {
-	return invokeConverted[api.Incarnation](ctx, c, singleWrite, pb.Maintenance_FenceMirror_FullMethodName, request, &pb.FenceRequest{}, &pb.Incarnation{})
+	return invokeConverted[api.Incarnation](ctx, c, mirrorWrite, pb.Maintenance_FenceMirror_FullMethodName, request, &pb.FenceRequest{}, &pb.Incarnation{})
 }
 
 // ResolveFork implements api.Maintenance.
 func (c *Client) ResolveFork(ctx context.Context, request api.ResolveForkRequest) (api.ForkResolution, error) {
-	return invokeConverted[api.ForkResolution](ctx, c, singleWrite, pb.Maintenance_ResolveFork_FullMethodName, request, &pb.ResolveForkRequest{}, &pb.ForkResolution{})
+	return invokeConverted[api.ForkResolution](ctx, c, mirrorWrite, pb.Maintenance_ResolveFork_FullMethodName, request, &pb.ResolveForkRequest{}, &pb.ForkResolution{})
 }
 
 // RetireRealm implements api.Maintenance.

@@ -11,8 +11,8 @@ import (
 // fallbackProbeTimeout bounds the delay that each silent node adds to a retried read.
 const fallbackProbeTimeout = time.Second
 
-// fallbackNodes serve the reads that the node in use refuses as unavailable although it is
-// ready. A leader can lack mirrored events or intact blocks that a majority has.
+// fallbackNodes serve the reads that the node in use refuses as unavailable.
+// A leader can lack mirrored events or intact blocks that a majority has.
 type fallbackNodes struct {
 	nodes []*node
 	// status is the best answer of the survey that listed nodes.

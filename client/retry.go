@@ -38,6 +38,8 @@ const (
 	idempotentWrite
 	// singleWrite is not repeated.
 	singleWrite
+	// mirrorWrite is a singleWrite that, like a read, needs a node with a whole mirror.
+	mirrorWrite
 )
 
 // retrier decides about the attempts of one call.
@@ -50,7 +52,7 @@ type retrier struct {
 	mayCommit bool
 	// holdsOverloadSlot is set while the call counts toward maxOverloadRetries.
 	holdsOverloadSlot bool
-	// refusingNode is set if the last attempt was a read that a ready node answered as unavailable.
+	// refusingNode is set if the last attempt needed a mirror, and its node answered it as unavailable.
 	refusingNode *node
 	// usesFallback is set if the session of the last attempt was not the router's.
 	usesFallback bool
@@ -93,7 +95,7 @@ func (r *retrier) releaseOverloadSlot() {
 func (r *retrier) awaitRetry(ctx context.Context, failed *session, err error) bool {
 	r.mayCommit = r.mayCommit || api.CodeOf(err) == api.CodeOutcomeUnknown
 	r.refusingNode = nil
-	if r.kind == readCall && api.CodeOf(err) == api.CodeUnavailable && failed.isLive() && failed.node.isReady.Load() {
+	if (r.kind == readCall || r.kind == mirrorWrite) && api.CodeOf(err) == api.CodeUnavailable && failed.isLive() {
 		r.refusingNode = failed.node
 	}
 	if code := api.CodeOf(err); failed.isLive() && (code == api.CodeUnavailable || code == api.CodeDiskFull) && ctx.Err() == nil {
@@ -121,7 +123,7 @@ func (r *retrier) awaitRetry(ctx context.Context, failed *session, err error) bo
 // selectTimeout returns for how long after the first failure err is retried.
 func (r *retrier) selectTimeout(err error) time.Duration {
 	switch code := api.CodeOf(err); {
-	case api.IsTransient(err), code == api.CodeOutcomeUnknown && r.kind != singleWrite:
+	case api.IsTransient(err), code == api.CodeOutcomeUnknown && r.kind != singleWrite && r.kind != mirrorWrite:
 		return r.client.retryTimeout
 	case code == api.CodeDiskFull:
 		return min(r.client.retryTimeout, diskFullRetryTimeout)

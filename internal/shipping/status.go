@@ -128,6 +128,10 @@ func (s *Shipper) Mirror(realm string) (api.MirrorStatus, bool) {
 	if duplicate, found := s.view.Load().FindDuplicate(realm); found && status.Fork == "" {
 		status.Fork = fmt.Sprintf("node %s of a second realm with this name (history %s) is ignored while the mirror continues; stop one of the two realms", duplicate.RemoteNode, duplicate.History)
 	}
+	if fenced, found := s.view.Load().FindFenced(realm); found && status.Fork == "" {
+		status.Fork = fmt.Sprintf("node %s runs a history that the fence of a restore has ended, so its events are refused; stop that realm, "+
+			"or keep its events: stop its writers, back it up, restore that file and resolve the fork", fenced.RemoteNode)
+	}
 	if mirror != nil {
 		status.UnindexedEvents = mirror.CountUnindexed(s.view.Load(), status.Position)
 		status.Filtered = s.isMirrorFiltered(status)

@@ -25,11 +25,8 @@ func (m maintenance) Restore(ctx context.Context, request api.RestoreRequest, in
 
 // FenceMirror refuses to cut off a realm that is evidently still running.
 func (m maintenance) FenceMirror(ctx context.Context, request api.FenceRequest) (api.Incarnation, error) {
-	for _, link := range m.shipper.Links() {
-		if link.Realm == request.Realm && link.Connected {
-			return api.Incarnation{}, api.Errorf(api.CodeFailedPrecondition,
-				"realm %q is connected, so it is still running; a fence would refuse all its further events. Stop its nodes first", request.Realm)
-		}
+	if err := m.shipper.CheckDisconnected(ctx, request.Realm); err != nil {
+		return api.Incarnation{}, err
 	}
 	return m.Store.FenceMirror(ctx, request)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
@@ -19,21 +20,24 @@ const (
 // ErrFenced fails a transfer from a fenced source.
 var ErrFenced = errors.New("the source belongs to an incarnation that a restore has ended")
 
+// errArchived fails a transfer from a relay that may not have learned of a fork.
+var errArchived = errors.New("the source has no route to the origin, and its history is archived here")
+
 // WriteLineage precedes the sender's side of a transfer between realms.
 func WriteLineage(writer io.Writer, lineage store.Lineage) error {
 	_, err := writer.Write(bincodec.AppendBytes(nil, lineage.Append(nil)))
 	return err
 }
 
-// LineageConn consumes what WriteLineage wrote during its first Read, so the check
-// of fences costs no round trip. A fenced source fails that Read with ErrFenced.
+// LineageConn consumes what WriteLineage wrote during its first Read, so its check costs no round trip.
 type LineageConn struct {
 	io.ReadWriteCloser
 	// Lineage is set by the first Read.
 	Lineage store.Lineage
-	origin  store.Origin
-	reader  *bufio.Reader
-	err     error
+	// check, unless nil, may fail the first Read.
+	check  func(store.Lineage) error
+	reader *bufio.Reader
+	err    error
 }
 
 func (c *LineageConn) Read(buffer []byte) (int, error) {
@@ -54,8 +58,38 @@ func (c *LineageConn) readLineage() error {
 	}
 	reader := bincodec.NewReader(frame)
 	c.Lineage = machine.ReadLineage(reader)
-	if c.origin.IsFenced(c.Lineage) {
-		return ErrFenced
+	if err := reader.Finish(); err != nil || c.check == nil {
+		return err
 	}
-	return reader.Finish()
+	return c.check(c.Lineage)
+}
+
+func newFenceCheck(origin store.Origin) func(store.Lineage) error {
+	return func(lineage store.Lineage) error {
+		if origin.IsFenced(lineage) {
+			return ErrFenced
+		}
+		return nil
+	}
+}
+
+// checkSource refuses a link whose log of the origin has lineage, if a fence has ended that history. Until
+// the mirror has left its archive, no chain hash rejects the archived history, so checkRelay applies too.
+func (w *writer) checkSource(attempt replica.Attempt, lineage store.Lineage) error {
+	if err := newFenceCheck(attempt.Origin)(lineage); err != nil || w.set.store.View().HasReplacedArchive(w.Origin) {
+		return err
+	}
+	return w.checkRelay(attempt, lineage)
+}
+
+// checkRelay returns errArchived if only a relay's copy, and no running origin, vouches for a history that an operator has archived.
+func (w *writer) checkRelay(attempt replica.Attempt, lineage store.Lineage) error {
+	if link := attempt.Source.Link; link.Realm == w.Origin || w.set.config.LoadView().IsWorkingRoute(link, w.Origin) {
+		return nil
+	}
+	isArchived, err := w.set.store.View().IsArchivedHistory(w.Origin, lineage)
+	if isArchived {
+		return errArchived
+	}
+	return err
 }

@@ -17,10 +17,10 @@ const proxyChannel transport.Channel = "shipping.proxy"
 
 const maxLinkIDBytes = 1024
 
-// openLinkTransfer returns a connection for fetching origin over the link of source, which another node may carry.
-func (s *Set) openLinkTransfer(ctx context.Context, source plan.Source, origin machine.Origin) (*LineageConn, error) {
+// openLinkTransfer returns a connection for one transfer over the link of source, which another node may carry.
+func (s *Set) openLinkTransfer(ctx context.Context, source plan.Source, check func(machine.Lineage) error) (*LineageConn, error) {
 	stream, err := s.openLinkStream(ctx, source)
-	return &LineageConn{ReadWriteCloser: stream, origin: origin}, err
+	return &LineageConn{ReadWriteCloser: stream, check: check}, err
 }
 
 func (s *Set) openLinkStream(ctx context.Context, source plan.Source) (io.ReadWriteCloser, error) {

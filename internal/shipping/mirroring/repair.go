@@ -27,7 +27,7 @@ func (s *Set) repairOverLinks(ctx context.Context, origin string, log *indexedlo
 		if !isUsable || !slices.ContainsFunc(carried.Offers, func(offer plan.Offer) bool { return offer.Origin == origin }) {
 			continue
 		}
-		conn, err := s.openLinkTransfer(ctx, source, replica.ReadOrigin(s.store, origin))
+		conn, err := s.openLinkTransfer(ctx, source, newFenceCheck(replica.ReadOrigin(s.store, origin)))
 		if err == nil {
 			err = transfer.Repair(ctx, conn, origin, log.EventLog(), damaged)
 		}
@@ -50,7 +50,7 @@ func (s *Set) repairFiltered(ctx context.Context, source plan.Source, origin str
 		if err != nil {
 			return err
 		}
-		conn, err := s.openLinkTransfer(ctx, source, replica.ReadOrigin(s.store, origin))
+		conn, err := s.openLinkTransfer(ctx, source, newFenceCheck(replica.ReadOrigin(s.store, origin)))
 		if err == nil {
 			err = transfer.Fetch(ctx, conn, origin, sink, options)
 		}

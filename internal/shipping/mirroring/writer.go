@@ -1,6 +1,7 @@
 package mirroring
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -80,11 +81,14 @@ func (w *writer) fetchFromLink(ctx context.Context, attempt replica.Attempt) (st
 			return nil, err
 		}
 	}
-	conn, err := w.set.openLinkTransfer(ctx, attempt.Source, attempt.Origin)
+	conn, err := w.set.openLinkTransfer(ctx, attempt.Source, func(lineage store.Lineage) error { return w.checkSource(attempt, lineage) })
 	if err != nil {
 		return nil, err
 	}
 	err = transfer.Fetch(ctx, conn, attempt.LogName(), w.newSink(attempt), w.completeOptions(ctx, attempt, background.CatchUp, options))
+	if errors.As(err, new(*transfer.ForkError)) {
+		err = cmp.Or(w.checkRelay(attempt, conn.Lineage), err)
+	}
 	return conn.Lineage, err
 }
 

@@ -107,6 +107,7 @@ const (
 	tagLinkHistory
 	tagLinkUnverified
 	tagLinkRejectsHistory
+	tagLinkFenced
 )
 
 func (l *LinkReport) listFields() []bincodec.Field {
@@ -115,6 +116,7 @@ func (l *LinkReport) listFields() []bincodec.Field {
 		bincodec.NewNumberField(tagLinkHistory, l.History),
 		bincodec.NewBoolField(tagLinkUnverified, l.Unverified),
 		bincodec.NewBoolField(tagLinkRejectsHistory, l.RejectsHistory),
+		bincodec.NewBoolField(tagLinkFenced, l.Fenced),
 	}
 }
 
@@ -128,6 +130,8 @@ func (l *LinkReport) readField(tag bincodec.FieldTag, field *bincodec.Reader) {
 		l.Unverified = field.Bool()
 	case tagLinkRejectsHistory:
 		l.RejectsHistory = field.Bool()
+	case tagLinkFenced:
+		l.Fenced = field.Bool()
 	}
 }
 

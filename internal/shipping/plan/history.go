@@ -9,7 +9,7 @@ func (l *LinkReport) isWorking() bool { return !l.Degraded && !l.Suspect }
 // HasWorkingOffer reports whether a link other than excluded leads to a running origin.
 func (v *View) HasWorkingOffer(origin string, excluded LinkID) bool {
 	for link := range v.Links() {
-		if link.LinkID != excluded && !link.Degraded && slices.ContainsFunc(link.Offers, func(offer Offer) bool { return offer.Origin == origin && offer.Distance > 0 }) {
+		if link.LinkID != excluded && link.leadsTo(origin) {
 			return true
 		}
 	}
@@ -42,4 +42,28 @@ func (v *View) MapRejectingRealms() map[string]bool {
 		}
 	}
 	return realms
+}
+
+// IsWorkingRoute reports whether the link id leads to a running origin.
+func (v *View) IsWorkingRoute(id LinkID, origin string) bool {
+	for link := range v.Links() {
+		if link.LinkID == id && link.leadsTo(origin) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *LinkReport) leadsTo(origin string) bool {
+	return !l.Degraded && slices.ContainsFunc(l.Offers, func(offer Offer) bool { return offer.Origin == origin && offer.Distance > 0 })
+}
+
+// FindFenced returns a link to realm whose other end has a history that a fence has ended.
+func (v *View) FindFenced(realm string) (fenced CarriedLink, found bool) {
+	for link := range v.Links() {
+		if link.Realm == realm && link.Fenced && !link.Suspect {
+			return link, true
+		}
+	}
+	return fenced, false
 }

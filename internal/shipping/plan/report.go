@@ -81,6 +81,8 @@ type LinkReport struct {
 	Format format.Version
 	// Open is true once the other end has sent its first Advertisement, unless its incarnation is fenced.
 	Open bool
+	// Fenced is true if a fence has ended the history of the other end.
+	Fenced bool
 	// Degraded is true if the node at either end is cut off from its realm's majority.
 	Degraded bool
 	// Suspect is true if the other end is late in answering.

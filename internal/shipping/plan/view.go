@@ -84,6 +84,13 @@ func (v *View) FindReport(node string) *Report {
 	return nil
 }
 
+// LacksOnlyUnreachable reports whether every member without a report in the view is unreachable for all nodes that have one.
+func (v *View) LacksOnlyUnreachable() bool {
+	return !slices.ContainsFunc(v.Reports, func(report *Report) bool {
+		return slices.ContainsFunc(v.Local.Unreachable, func(member string) bool { return !slices.Contains(report.Unreachable, member) })
+	})
+}
+
 // MapConnectedLinks returns, by remote realm, the preferred link that is verified and answering.
 func (v *View) MapConnectedLinks() map[string]CarriedLink {
 	links := map[string]CarriedLink{}

@@ -155,3 +155,8 @@ func (v *View) FindHighestDurable(origin Origin) event.Mark {
 	}
 	return highest
 }
+
+// SeesMajority reports whether the view has the reports of a majority of the voters.
+func (v *View) SeesMajority(quorum Quorum) bool {
+	return quorum.hasMajority(v, func(report *Report) bool { return report.HasQuorum })
+}

@@ -81,7 +81,7 @@ func (l Link) IsFenced(store Store) bool {
 // BuildReport describes the link, with only the offers that policy accepts.
 func (l Link) BuildReport(store Store, policy *plan.Policy, hasQuorum bool) plan.LinkReport {
 	report := plan.LinkReport{LinkID: l.LinkID, Format: l.Format, RemoteNode: l.RemoteNode, Degraded: !hasQuorum, Suspect: l.Suspect}
-	if l.Received == nil || l.IsFenced(store) {
+	if report.Fenced = l.IsFenced(store); l.Received == nil || report.Fenced {
 		return report
 	}
 	report.Open, report.Degraded = true, !hasQuorum || !l.Received.HasQuorum

@@ -112,7 +112,7 @@ func (m *Mirror) FailAttempt(now time.Time, view *plan.View, attempt Attempt, er
 		w.progress, w.failures, w.forks = progress, 0, 0
 	}
 	if fork, isFork := errors.AsType[*transfer.ForkError](err); isFork {
-		failure.Fork = m.classifyFork(view, attempt, fork)
+		failure.Fork = m.classifyFork(now, view, attempt, fork)
 	}
 	failure.RetryDelay = min(minRetryDelay<<min(w.failures, persistentFailures), MaxRetryDelay)
 	w.failures++
@@ -127,9 +127,13 @@ func (m *Mirror) FailAttempt(now time.Time, view *plan.View, attempt Attempt, er
 }
 
 // classifyFork returns Failure.Fork.
-func (m *Mirror) classifyFork(view *plan.View, attempt Attempt, fork *transfer.ForkError) string {
+func (m *Mirror) classifyFork(now time.Time, view *plan.View, attempt Attempt, fork *transfer.ForkError) string {
 	origin := ReadOrigin(m.store, m.Origin)
 	if origin.Generation != attempt.Origin.Generation {
+		return ""
+	}
+	if m.hasOnlyPartialAppend(attempt) {
+		m.discardPartialAppend(now, view, attempt)
 		return ""
 	}
 	m.writer.forks++
@@ -145,4 +149,25 @@ func (m *Mirror) classifyFork(view *plan.View, attempt Attempt, fork *transfer.F
 		}
 	}
 	return fmt.Sprintf("%s has another history than this mirror: its position and chain hash are %s, the mirror's are %s", attempt.Source, fork.Remote, fork.Local)
+}
+
+// hasOnlyPartialAppend reports whether the copy ends after its verified prefix, but within the first append that follows it.
+// Reports name append boundaries, so no watermark counts on those events, and their conflict is no fork.
+func (m *Mirror) hasOnlyPartialAppend(attempt Attempt) bool {
+	verified, end := m.store.CheckMirror(m.Origin).Readable, attempt.Log.End()
+	boundary, err := attempt.Log.BoundaryAt(end)
+	return err == nil && verified == attempt.Origin.Watermark.Position && boundary.Position == verified && verified < end
+}
+
+// discardPartialAppend also keeps a receiver from copying the same events back from its peers before it takes the link.
+func (m *Mirror) discardPartialAppend(now time.Time, view *plan.View, attempt Attempt) {
+	m.writer.discard = true
+	if !attempt.Source.IsLink() {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, report := range view.Reports {
+		m.retryTimes[plan.Source{Peer: report.Node}] = now.Add(discardDelay)
+	}
 }

@@ -164,3 +164,15 @@ func readEvent(log WritableLog, position api.Position) (api.Event, error) {
 	}
 	return block.Event(int(position - block.First())), nil
 }
+
+// IsArchivedHistory reports whether the latest history of source is in an archive of origin.
+func (v *View) IsArchivedHistory(origin string, source Lineage) (bool, error) {
+	for index := range v.state.histories {
+		if archive := &v.state.histories[index]; archive.Realm == origin && archive.IsArchive() {
+			if lineage, err := v.Lineage(archive.Name); err != nil || lineage.Contains(source.HistoryID()) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}

@@ -224,3 +224,34 @@ func (s *server) fillArchives() {
 		}
 	}
 }
+
+func TestPartialAppendBeyondTheWatermarkIsNoFork(t *testing.T) {
+	f, site := bootstrapSite(t, *simulation.FirstSeed, 3)
+	origin := f.realms[0]
+	origin.requireAppend(0)
+	site.requireReplay(recoveryTimeout, f.mapEnds(site.findCommittedEnd), site.Nodes...)
+	f.uplinks[0].cut()
+	f.RunFor(time.Minute)
+	file := origin.takeBackup()
+
+	// Every node has received all but the last event of an append that the restore loses.
+	appends, isAcknowledged := origin.newAppend(0), false
+	appends[0].Events = append(appends[0].Events, f.newEvent(0), f.newEvent(0), f.newEvent(0), f.newEvent(0))
+	origin.retryAppend(appends, func(err error) { isAcknowledged = err == nil })
+	origin.waitUntil("an append is acknowledged", func() bool { return isAcknowledged })
+	source := origin.servers[origin.Nodes[0]].OwnLog()
+	for _, node := range site.Nodes {
+		log, err := site.servers[node].MirrorLog(origin.name)
+		require.NoError(t, err)
+		require.NoError(t, machinetest.CopyLog(source.EventLog(), log, source.End()-1))
+	}
+	origin.restoreBackup(file, nil)
+	origin.requireAppend(0)
+
+	f.uplinks[0].heal()
+	for _, node := range site.Nodes {
+		site.waitUntil("delivery: the mirror has the restored history", func() bool {
+			return site.servers[node].ReadablePosition(origin.name) == origin.history.end()
+		})
+	}
+}

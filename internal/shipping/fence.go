@@ -1,0 +1,62 @@
+package shipping
+
+import (
+	"context"
+	"time"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
+)
+
+const (
+	// reconnectTimeout is how long a running realm may take to replace a link whose node has stopped.
+	reconnectTimeout = 4 * time.Second
+	// viewTimeout lets the nodes agree that a member is unreachable.
+	viewTimeout = 2 * plan.ReportTimeout
+)
+
+// CheckDisconnected returns nil only if no node has a link to realm, nor had one within reconnectTimeout. A missing report proves nothing.
+func (s *Shipper) CheckDisconnected(ctx context.Context, realm string) error {
+	if err := s.store.Consensus().ReadBarrier(ctx); err != nil {
+		return err
+	}
+	if _, isMirrored := s.store.Origin(realm); !isMirrored {
+		return nil
+	}
+	isConnected := func() bool {
+		_, found := s.view.Load().MapConnectedLinks()[realm]
+		return found
+	}
+	waitUntil := func(timeout time.Duration, condition func() bool) bool {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return s.viewChanged.WaitUntil(ctx, condition) == nil
+	}
+	if waitUntil(reconnectTimeout-s.measureLinkSilence(realm), isConnected) || waitUntil(viewTimeout, s.knowsAllLinks) && isConnected() {
+		return api.Errorf(api.CodeFailedPrecondition,
+			"realm %q is connected, so it is still running; a fence would refuse all its further events. Stop its nodes first", realm)
+	}
+	if ctx.Err() != nil || !s.knowsAllLinks() {
+		return api.Errorf(api.CodeUnavailable, "node %s does not hear from every running member, so realm %q may be connected; repeat the request on another node", s.config.Node, realm)
+	}
+	return nil
+}
+
+// measureLinkSilence returns the time since the last contact over a link to realm, or 0 if none is known.
+func (s *Shipper) measureLinkSilence(realm string) time.Duration {
+	now := s.readRealmClock()
+	s.status.mutex.Lock()
+	defer s.status.mutex.Unlock()
+	if contact, found := s.status.links[realm]; found {
+		return max(0, now.Sub(contact.Time))
+	}
+	return 0
+}
+
+func (s *Shipper) knowsAllLinks() bool {
+	view, status := s.view.Load(), s.store.Consensus().Status()
+	quorum := plan.NewQuorum(status.Members, status.Epochs, nil)
+	// A report of format.V1 does not say which members its node reaches.
+	return view.SeesMajority(quorum) && (s.store.FormatVersion() < format.V2 || view.LacksOnlyUnreachable())
+}

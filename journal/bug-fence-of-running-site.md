@@ -1,0 +1,15 @@
+# A running site was fenced, and headquarters did not show it
+
+**Found by** an independent model tester, as two bugs.
+
+**Symptoms.** A follower that could not reach the node with a site's link accepted a fence of that site. And when a site that was fenced while cut off
+reconnected, headquarters showed only a link that was down. The site's alarm sent the operator there.
+
+**Cause.** A missing report counted as a missing link. A fenced link was left out of the status.
+
+**Fix.** A fence needs the reports of a majority, and may lack only those of members that none of them reaches. It also waits until the last contact is 4 s old,
+which covers a link that is moving. The mirror's `fork` field names a connected fenced node and the remedy, which raises the existing alert.
+
+**Tests.** `TestNodeThatDoesNotSeeTheLinkRefusesAFence` and `TestBothRealmsReportAFenceOfARunningSite`.
+
+**Cost.** A fence can wait 4 s, and one more field in reports. A fenced site still accepts appends, as any site does whose events cannot ship.

@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+func TestNodeThatDoesNotSeeTheLinkRefusesAFence(t *testing.T) {
+	t.Parallel()
+	local := restoreFleet{t: t, Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3}, ProxyPeers: true})}
+	local.WaitForMirror("hq", "site-01")
+	leader := local.WaitForLeader("hq").Name
+	carrier := waitForLinkState(local.Fleet, leader, "site-01", true).Node
+	// If the leader carries the link, the third node takes over its leadership.
+	blind := slices.DeleteFunc(local.ListNodeNames("hq"), func(name string) bool { return name == leader || name == carrier })[0]
+	local.BlockPeers("hq", fleet.NodePair{blind, carrier}, fleet.NodePair{carrier, blind})
+	local.WaitForStatus(blind, func(status api.Status) bool {
+		return status.Leader != "" && status.Leader != carrier &&
+			slices.ContainsFunc(status.Members, func(member api.Member) bool { return member.Name == carrier && !member.Reachable })
+	})
+
+	_, err := newSingleAttemptClient(t, local.Fleet, blind).FenceMirror(t.Context(), api.FenceRequest{Realm: "site-01"})
+	require.Contains(t, []api.Code{api.CodeUnavailable, api.CodeFailedPrecondition}, api.CodeOf(err), err)
+	local.BlockPeers("hq")
+	local.appendEvents("site-01", 10)
+	local.requireMirrored("hq", "site-01")
+}
+
+func TestBothRealmsReportAFenceOfARunningSite(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.WaitForMirror("hq", "site-01")
+	local.Cut("site-01")
+	local.waitUntilSiteIsDisconnected()
+	requireAnswer(t, local.NewClient("hq").FenceMirror, api.FenceRequest{Realm: "site-01"})
+	local.Heal("site-01")
+	local.WaitForStatus("site-01-1", isRejectedBy("hq"))
+	local.waitForEachNode("hq", func(status api.Status) bool {
+		return strings.Contains(fleet.FindMirrorStatus(status, "site-01").Fork, "fence")
+	})
+}
