@@ -29,10 +29,16 @@ func newServeCommand() *cobra.Command {
 			memory.SetHeapLimit()
 			for {
 				err := node.Run(command.Context(), config, options)
-				if !errors.Is(err, store.ErrDiverged) || command.Context().Err() != nil {
+				switch {
+				case command.Context().Err() != nil:
+					return err
+				case errors.Is(err, store.ErrDiverged):
+					slog.Error("restarting to rebuild this node from its peers", "error", err)
+				case errors.Is(err, store.ErrAbandoned):
+					slog.Warn("restarting without a realm", "error", err)
+				default:
 					return err
 				}
-				slog.Error("restarting to rebuild this node from its peers", "error", err)
 			}
 		},
 	}

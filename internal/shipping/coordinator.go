@@ -131,9 +131,9 @@ func (c *coordinator) buildView(ctx context.Context, now time.Time, status *cons
 	// Before it is confirmed, the node may know only watermarks of a history that was overwritten.
 	if status.Confirmed {
 		c.mirrors.StartWriters(ctx)
-		local.Mirrors = c.mirrors.BuildReports()
+		local.Mirrors, local.OwnEnd = c.mirrors.BuildReports(), c.store.OwnLog().End()
 	}
-	state := plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !c.store.DiskFull(), Origins: origins, Members: status.Members}
+	state := plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !c.store.DiskFull(), IsStalled: status.IsStalled, Origins: origins, Members: status.Members}
 	c.health.Update(now, state, local, peers)
 	local.Links = c.links.buildReports(local.HasQuorum)
 	return plan.NewView(local, peers)

@@ -1,6 +1,7 @@
 package shipping
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -50,7 +51,7 @@ func (s *Shipper) Forward(ctx context.Context, appends []api.StreamAppend) ([]ap
 		return nil, err
 	}
 	response := s.forwarder.runAdmitted(ctx, request.Owner(), len(request.Encode(s.store.FormatVersion())), func(ctx context.Context) forwardResponse {
-		return s.forwarder.routeRequest(ctx, request)
+		return s.forwarder.routeThroughRealm(ctx, request)
 	})
 	if response.Error != nil {
 		return nil, response.Error
@@ -84,6 +85,18 @@ func (f *forwarder) runAdmitted(ctx context.Context, realm string, byteCount int
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout+time.Duration(byteCount/minForwardBytesPerSecond)*time.Second)
 	defer cancel()
 	return run(ctx)
+}
+
+// routeThroughRealm is routeRequest, which a peer repeats if this node knows no route and lacks reports that the peer has.
+func (f *forwarder) routeThroughRealm(ctx context.Context, request plan.ForwardRequest) forwardResponse {
+	view := f.view.Load()
+	if routes, _ := view.ChooseRoutes(&f.policy, &request); len(routes) == 0 && f.store.FormatVersion() >= format.V2 {
+		if peer := view.FindBetterConnectedPeer(); peer != "" {
+			request.Link = plan.LinkID{}
+			return f.sendRequest(ctx, peer, request)
+		}
+	}
+	return f.routeRequest(ctx, request)
 }
 
 // routeRequest tries the routes to the owner until one does not refuse for lack of a route.
@@ -139,7 +152,7 @@ func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.F
 		message, err = carried.Forward(ctx, request.Encode(carried.Format), maxForwardMessageBytes)
 	}
 	if errors.Is(err, mux.ErrNotSent) {
-		return refuseForward(api.CodeOwnerUnreachable, "realm %q cannot reach realm %q: %v", f.config.Realm, request.Link.Realm, err)
+		return refuseForward(api.CodeOwnerUnreachable, "realm %q cannot reach realm %q: %v", f.config.Realm, cmp.Or(request.Link.Realm, request.Owner()), err)
 	}
 	if err == nil {
 		err = json.Unmarshal(message, &response)
@@ -153,9 +166,12 @@ func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.F
 	return response
 }
 
-// servePeer sends a peer's request over a link of this node.
+// servePeer sends a peer's request over a link of this node, or routes one without a link.
 func (f *forwarder) servePeer(ctx context.Context, stream *mux.Stream) {
 	f.serveStream(ctx, f.config.Realm, stream, func(ctx context.Context, request plan.ForwardRequest) forwardResponse {
+		if request.Link == (plan.LinkID{}) {
+			return f.routeRequest(ctx, request)
+		}
 		return f.sendRequest(ctx, f.config.Node, request)
 	})
 }
@@ -170,7 +186,7 @@ func (f *forwarder) serveRealm(ctx context.Context, remote string, stream *mux.S
 		case !f.policy.MayAppend(remote, owner):
 			return refuseForward(api.CodePermissionDenied, "the relays of realm %q do not allow realm %q to append to realm %q", f.config.Realm, remote, owner)
 		case owner != f.config.Realm:
-			return f.routeRequest(ctx, request)
+			return f.routeThroughRealm(ctx, request)
 		}
 		return f.appendLocally(ctx, request)
 	})

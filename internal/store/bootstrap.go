@@ -1,8 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
+	"path/filepath"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus"
@@ -11,6 +14,9 @@ import (
 
 // stagedMarker is the file that says that the logs hold an unfinished restore, and so may be overwritten.
 const stagedMarker = "RESTORING"
+
+// ErrAbandoned ends a store whose realm no member has any data of. Another Open starts it without a realm.
+var ErrAbandoned = errors.New("no member has any data of the realm that this node has joined")
 
 // Init bootstraps the realm with an empty log.
 func (s *Store) Init(ctx context.Context) error {
@@ -42,7 +48,7 @@ func newBootstrappingError(node string) error {
 func (s *Store) probeInitialMembers(ctx context.Context) (format.Version, error) {
 	// This node is examined first: until its own request has ended, the coordinator may start an attempt at any time.
 	if status := s.consensus.Status(); status.Bootstrapped {
-		return 0, api.Errorf(api.CodeFailedPrecondition, "realm %q is already founded", s.config.Realm)
+		return 0, api.Errorf(api.CodeFailedPrecondition, "realm %q is already founded; to start anew, stop every node that has data and move its data directory away", s.config.Realm)
 	} else if status.IsBootstrapping {
 		return 0, newBootstrappingError(s.config.Node)
 	}
@@ -81,6 +87,21 @@ func (s *Store) unstageOnceBootstrapped(ctx context.Context) error {
 	}
 	s.wasStaged.Store(true)
 	return s.removeMarker(stagedMarker)
+}
+
+// detectAbandonedRealm keeps the realm ID of empty nodes from refusing an init or a restore forever.
+func (s *Store) detectAbandonedRealm(ctx context.Context) error {
+	if s.waitForConsensus(ctx, func(status consensus.Status) bool { return status.IsAbandoned }) {
+		return ErrAbandoned
+	}
+	return nil
+}
+
+// deleteRaftState renames the directory first, because a part of it would count as a damaged WAL.
+func (s *Store) deleteRaftState() error {
+	disk, path := s.config.FS, filepath.Join(s.config.Directory, raftDirectory)
+	deletedPath := path + ".deleted"
+	return cmp.Or(disk.Remove(deletedPath), disk.Rename(path, deletedPath), disk.SyncDir(s.config.Directory), disk.Remove(deletedPath))
 }
 
 // waitForConsensus returns true once condition holds, or false if ctx ends first.

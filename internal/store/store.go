@@ -203,7 +203,7 @@ func (s *Store) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, s.stop)
 	for _, run := range []func(context.Context) error{
 		s.consensus.Run, s.resources.Run, s.runMirrorMonitors, s.runDiskMonitor,
-		s.runReadinessMonitor, s.runRepairs, s.runScrubber, s.unstageOnceBootstrapped,
+		s.runReadinessMonitor, s.runRepairs, s.runScrubber, s.unstageOnceBootstrapped, s.detectAbandonedRealm,
 		s.runComparisons, s.runDiscardMonitor, s.runArchiver, s.runRetention, s.runFloorWriter, s.runFileDeletion,
 	} {
 		group.Go(func() error {
@@ -217,6 +217,9 @@ func (s *Store) Run(ctx context.Context) error {
 	if errors.Is(err, ErrDiverged) {
 		// Without the marker the result is not ErrDiverged, because another Open would change nothing.
 		err = cmp.Or(s.markDiverged(), err)
+	}
+	if errors.Is(err, ErrAbandoned) && s.consensus.Status().CommitIndex == 0 {
+		err = cmp.Or(s.deleteRaftState(), err)
 	}
 	return errors.Join(err, s.Close())
 }

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -15,18 +14,7 @@ import (
 func TestNodeThatDoesNotSeeTheLinkRefusesAFence(t *testing.T) {
 	t.Parallel()
 	local := restoreFleet{t: t, Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3}, ProxyPeers: true})}
-	local.WaitForMirror("hq", "site-01")
-	leader := local.WaitForLeader("hq").Name
-	carrier := waitForLinkState(local.Fleet, leader, "site-01", true).Node
-	// If the leader carries the link, the third node takes over its leadership.
-	blind := slices.DeleteFunc(local.ListNodeNames("hq"), func(name string) bool { return name == leader || name == carrier })[0]
-	local.BlockPeers("hq", fleet.NodePair{blind, carrier}, fleet.NodePair{carrier, blind})
-	local.WaitForStatus(blind, func(status api.Status) bool {
-		return status.Leader != "" && status.Leader != carrier &&
-			slices.ContainsFunc(status.Members, func(member api.Member) bool { return member.Name == carrier && !member.Reachable })
-	})
-
-	_, err := newSingleAttemptClient(t, local.Fleet, blind).FenceMirror(t.Context(), api.FenceRequest{Realm: "site-01"})
+	_, err := newSingleAttemptClient(t, local.Fleet, separateNodeFromLink(local.Fleet)).FenceMirror(t.Context(), api.FenceRequest{Realm: "site-01"})
 	require.Contains(t, []api.Code{api.CodeUnavailable, api.CodeFailedPrecondition}, api.CodeOf(err), err)
 	local.BlockPeers("hq")
 	local.appendEvents("site-01", 10)

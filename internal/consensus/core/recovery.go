@@ -182,10 +182,10 @@ func (r *recovery) canObtainVote(name string, localFlags wire.Flags) bool {
 }
 
 // findRealmToJoin returns, for a node without a realm, the one that a majority of its
-// voters has, or the only one that any of them has once all have answered.
+// voters has, or the only one that any of them has once all have answered. Some node must have its log.
 func (r *recovery) findRealmToJoin() (_ uuid.UUID, _ wire.Membership, found bool) {
 	for _, source := range r.peers.all {
-		if source.answer == nil || source.answer.Membership == nil {
+		if source.answer == nil || source.answer.Membership == nil || source.answer.LastIndex == 0 {
 			continue
 		}
 		realmID, membership := source.answerHeader.RealmID, *source.answer.Membership

@@ -51,6 +51,7 @@ func (c *Core) Status() Status {
 		status.FormatVersion = c.formatVersion()
 	}
 	status.IsBootstrapping, status.AwaitsFirstLeader = c.isBootstrapping(), c.awaitsFirstLeader()
+	status.IsAbandoned, status.IsStalled = c.isAbandoned(), c.isStalledFollower()
 	if c.recovery.phase == phaseRegistered {
 		status.BootEpoch = c.recovery.epoch
 	}
@@ -181,6 +182,8 @@ func (c *Core) describeUnavailability() string {
 		return c.describeMissingRealm()
 	case !c.recovery.isMember:
 		return "the node was removed from the realm"
+	case c.isAbandoned():
+		return "no member has any data of the realm"
 	case c.applier.install != nil:
 		return "the node is fetching a snapshot from its peers"
 	case c.raft == nil && slices.ContainsFunc(c.peers.all, func(known *peer) bool { return known.foreign }):

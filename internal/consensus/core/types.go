@@ -50,6 +50,10 @@ type Status struct {
 	IsBootstrapping bool
 	// AwaitsFirstLeader is true from the bootstrap until this node knows that the realm has had a leader.
 	AwaitsFirstLeader bool
+	// IsAbandoned is true if no member has an entry of the realm. Emptying this node's directory then loses nothing, and allows a new bootstrap.
+	IsAbandoned bool
+	// IsStalled is true while the realm commits without this node, whose WAL write does not end.
+	IsStalled bool
 	// FormatVersion is the newest committed format version of the realm; 0 unless Bootstrapped.
 	FormatVersion format.Version
 	// Confirmed is true once the node has applied an entry that it proposed in this boot.

@@ -34,8 +34,15 @@ func (v *View) NeedsLink(realm string) bool {
 		return true
 	case v.Local.Eligible:
 		return best.Suspect || best.Degraded || !v.FindReport(best.Node).Eligible
+	case v.hasLongerLogThan(v.FindReport(best.Node)):
+		return true
 	}
 	return best.Suspect && (v.Local.HasQuorum || best.Degraded)
+}
+
+// hasLongerLogThan reports whether this node has committed events that carrier cannot get without a majority. A report of format.V1 has no OwnEnd.
+func (v *View) hasLongerLogThan(carrier *Report) bool {
+	return !v.Local.HasQuorum && !carrier.HasQuorum && carrier.OwnEnd > 0 && carrier.OwnEnd < v.Local.OwnEnd
 }
 
 // AcceptsLinks reports whether this node should carry links that other realms dial.

@@ -35,6 +35,7 @@ const (
 	tagGossipUnreachable
 	tagGossipUsedPercent
 	tagGossipAllowedPercent
+	tagGossipOwnEnd
 )
 
 func (g *Gossip) listFields() []bincodec.Field {
@@ -43,6 +44,7 @@ func (g *Gossip) listFields() []bincodec.Field {
 		bincodec.NewListField(tagGossipUnreachable, g.Unreachable, bincodec.AppendBytes[string]),
 		bincodec.NewNumberField(tagGossipUsedPercent, g.Pacing.UsedPercent),
 		bincodec.NewNumberField(tagGossipAllowedPercent, g.Pacing.AllowedPercent),
+		bincodec.NewNumberField(tagGossipOwnEnd, g.OwnEnd),
 	}
 }
 
@@ -54,6 +56,8 @@ func (g *Gossip) readField(tag bincodec.FieldTag, field *bincodec.Reader) {
 		g.Pacing.UsedPercent = field.Uvarint()
 	case tagGossipAllowedPercent:
 		g.Pacing.AllowedPercent = field.Uvarint()
+	case tagGossipOwnEnd:
+		g.OwnEnd = readPosition(field)
 	case tagGossipUnreachable:
 		g.Unreachable = bincodec.ReadList(field, (*bincodec.Reader).Text)
 	}

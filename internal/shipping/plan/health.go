@@ -13,6 +13,10 @@ const (
 	leaderlessTimeout = 2 * time.Second
 	// applyTimeout is how far a node that carries links may be behind its realm's majority.
 	applyTimeout = 2 * time.Second
+	// spreadTimeout is how long the events that a node has received may reach no peer. It exceeds BacklogSyncInterval and ReportTimeout.
+	spreadTimeout = 5 * time.Second
+	// stallAvoidanceTime keeps links off a node after a stall, which only shows while it has work.
+	stallAvoidanceTime = 10 * time.Second
 )
 
 // NodeState is the input of Health.
@@ -20,8 +24,10 @@ type NodeState struct {
 	Confirmed, HasLeader bool
 	// Writable is false while the node cannot write its mirrors.
 	Writable bool
-	Origins  []Origin
-	Members  []api.Member
+	// IsStalled is true while the node refuses proposals because of its disk.
+	IsStalled bool
+	Origins   []Origin
+	Members   []api.Member
 }
 
 // Health derives the flags of a node's Report. The zero value is that of a node at boot.
@@ -36,6 +42,16 @@ type Health struct {
 	// targetIndex is what a majority had applied at targetTime.
 	targetIndex uint64
 	targetTime  time.Time
+	// stalledAt is the last time at which the node's disk or its copies to its peers were stalled.
+	stalledAt time.Time
+	// unspread has the origins of which the node has synced events that no peer has.
+	unspread map[string]spreadProgress
+}
+
+// spreadProgress says since when the longest copy of a peer has ended at end.
+type spreadProgress struct {
+	end   api.Position
+	since time.Time
 }
 
 // Update sets HasQuorum, CaughtUp, Eligible, IsFull and Unreachable in local, whose other fields must be filled in.
@@ -60,6 +76,39 @@ func (h *Health) Update(now time.Time, state NodeState, local *Report, peers []*
 	// If no node has caught up, only a link can supply what is missing.
 	isPeerCaughtUp := slices.ContainsFunc(peers, func(peer *Report) bool { return peer.CaughtUp })
 	local.Eligible = local.HasQuorum && state.Writable && (h.isCaughtUp || !isPeerCaughtUp) && now.Sub(h.targetTime) < applyTimeout
+	if h.detectUnspreadMirror(now, state, local, peers) || state.IsStalled {
+		h.stalledAt = now
+	}
+	// A receiver proposes its watermarks, for which it needs the reports of a majority.
+	seesMajority := len(local.Unreachable) == 0 || NewQuorum(state.Members, nil, nil).hasMajorityOf(func(voter string) bool { return !slices.Contains(local.Unreachable, voter) })
+	local.Eligible = local.Eligible && seesMajority && now.Sub(h.stalledAt) >= stallAvoidanceTime
+}
+
+// detectUnspreadMirror reports whether the peers that should copy an origin from this node have made no progress for spreadTimeout.
+func (h *Health) detectUnspreadMirror(now time.Time, state NodeState, local *Report, peers []*Report) (isStalled bool) {
+	previous := h.unspread
+	h.unspread = nil
+	for _, origin := range state.Origins {
+		received := local.findCopy(origin)
+		if !received.Receiving || received.Durable.Position <= origin.Watermark.Position || origin.Placement.IsPlaced() {
+			continue
+		}
+		progress, hasFollower := spreadProgress{since: now}, false
+		for _, peer := range peers {
+			progress.end, hasFollower = max(progress.end, peer.findCopy(origin).End), hasFollower || peer.Eligible
+		}
+		if !hasFollower || progress.end >= received.Durable.Position {
+			continue
+		}
+		if earlier, found := previous[origin.Realm]; found && earlier.end == progress.end {
+			progress = earlier
+		}
+		if h.unspread == nil {
+			h.unspread = map[string]spreadProgress{}
+		}
+		h.unspread[origin.Realm], isStalled = progress, isStalled || now.Sub(progress.since) >= spreadTimeout
+	}
+	return isStalled
 }
 
 func (h *Health) updateTarget(now time.Time, local *Report, peers []*Report) {

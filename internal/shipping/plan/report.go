@@ -17,6 +17,8 @@ type Report struct {
 	BootEpoch uint64
 	// AppliedIndex is a recent Raft index that the node has applied.
 	AppliedIndex uint64
+	// OwnEnd is a recent end of the own log, or 0 unless the node is confirmed.
+	OwnEnd api.Position
 	// HasQuorum is true if the node is confirmed and has recently known a leader.
 	HasQuorum bool
 	// CaughtUp is true once the node has held every mirror up to the watermarks that it found at boot.
@@ -145,7 +147,7 @@ type Contact struct {
 // every commit and delay no watermark, so they wait for the next report, at most ReportInterval.
 func (r *Report) EncodeUrgentFields() []byte {
 	urgent := Gossip{Report: *r}
-	urgent.AppliedIndex, urgent.Pacing, urgent.Mirrors = 0, PacingReport{}, slices.Clone(r.Mirrors)
+	urgent.AppliedIndex, urgent.OwnEnd, urgent.Pacing, urgent.Mirrors = 0, 0, PacingReport{}, slices.Clone(r.Mirrors)
 	for index := range urgent.Mirrors {
 		urgent.Mirrors[index].Verified, urgent.Mirrors[index].IndexEnd = 0, 0
 	}
@@ -177,6 +179,11 @@ func (r *Report) findCopy(origin Origin) MirrorReport {
 		return *mirror
 	}
 	return MirrorReport{}
+}
+
+// FindDurableEnd returns the last append boundary of origin that the node has synced, or 0.
+func (r *Report) FindDurableEnd(origin Origin) api.Position {
+	return r.findCopy(origin).Durable.Position
 }
 
 // findTargetCopy is findCopy if the node takes part in the current epoch of origin.

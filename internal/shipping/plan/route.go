@@ -17,7 +17,7 @@ type ForwardRequest struct {
 	// with the client's. The recipient adds the sender's proven realm, and the owner
 	// authorizes every entry, so a false entry can only take permissions away.
 	Path []string
-	// Link, between the nodes of one realm, is the recipient's link to send the append over.
+	// Link, between the nodes of one realm, is the recipient's link to send the append over, or zero if the recipient chooses.
 	Link    LinkID
 	Appends []api.StreamAppend
 }
@@ -71,6 +71,23 @@ func (v *View) ChooseRoutes(policy *Policy, request *ForwardRequest) (routes []C
 	}
 	slices.SortStableFunc(routes, func(a, b CarriedLink) int { return compareBools(a.Suspect, b.Suspect) })
 	return routes, complete
+}
+
+// FindBetterConnectedPeer returns the peer that hears from the most members that this node does not, and so may know further links. It returns "" if none does.
+func (v *View) FindBetterConnectedPeer() (peer string) {
+	highestCount := 0
+	for _, report := range v.Reports {
+		count := 0
+		for _, member := range v.Local.Unreachable {
+			if report.HasQuorum && !slices.Contains(report.Unreachable, member) {
+				count++
+			}
+		}
+		if count > highestCount {
+			peer, highestCount = report.Node, count
+		}
+	}
+	return peer
 }
 
 func (v *View) findForwardLink(realm string) (best CarriedLink, found bool) {

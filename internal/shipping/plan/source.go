@@ -143,7 +143,8 @@ func (v *View) ClassifyFork(origin Origin, source Source, position api.Position,
 		if local.Verified < position && position <= verified {
 			return ForkTruncate
 		}
-		sourceMatchesWatermark = verified == origin.Watermark.Position && position > verified
+		// A peer that has only part of an append after the watermark discards it.
+		sourceMatchesWatermark = verified == origin.Watermark.Position && position > verified && report.FindDurableEnd(origin) > verified
 	}
 	if local.Verified < origin.Watermark.Position || !sourceMatchesWatermark {
 		return ForkRetry

@@ -35,7 +35,10 @@ func NewQuorum(members []api.Member, epochs map[string]uint64, changing []string
 // hasMajority reports whether enough reports of view satisfy condition. In the worst case, exactly
 // the changing voters that satisfy it are removed, and the changing learners that do not are promoted.
 func (q Quorum) hasMajority(view *View, condition func(*Report) bool) bool {
-	isSatisfied := func(member string) bool { return q.isSatisfied(view, member, condition) }
+	return q.hasMajorityOf(func(member string) bool { return q.isSatisfied(view, member, condition) })
+}
+
+func (q Quorum) hasMajorityOf(isSatisfied func(member string) bool) bool {
 	margin := 0
 	for _, voter := range q.Voters {
 		if !isSatisfied(voter) {

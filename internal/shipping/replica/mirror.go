@@ -38,6 +38,9 @@ type Mirror struct {
 	source plan.Source
 	// retryTimes has the time until which each failed source is avoided.
 	retryTimes map[plan.Source]time.Time
+	progress   copyProgress
+	// discardsPartialAppend is true from the detection of a conflicting partial append until the next attempt.
+	discardsPartialAppend bool
 	// discardTime is when damage beyond the watermark is discarded; zero if there is none.
 	discardTime time.Time
 	catchUpEnd  api.Position

@@ -76,12 +76,14 @@ func (m *Mirror) AssignSource(now time.Time, view *plan.View, enabled bool) (cha
 	m.trackCatchUp(view)
 	m.adoptPrimaryConflicts(view)
 	maps.DeleteFunc(m.retryTimes, func(_ plan.Source, retryTime time.Time) bool { return !now.Before(retryTime) })
+	m.avoidStalledPeer(now, view)
+	m.detectConflictingPartialAppend(now, view, origin)
 	var source plan.Source
 	if enabled && m.state.log != nil {
 		source = view.ChooseSource(origin, m.source, slices.Collect(maps.Keys(m.retryTimes)))
 	}
 	changed, m.source = source != m.source, source
-	return m.advanceDiscardTimer(now, origin) || changed
+	return m.advanceDiscardTimer(now, origin) || changed || m.discardsPartialAppend
 }
 
 // advanceDiscardTimer returns true after each discardDelay with damage beyond the watermark. It requires mutex.
@@ -99,7 +101,7 @@ func (m *Mirror) advanceDiscardTimer(now time.Time, origin plan.Origin) (isDue b
 func (m *Mirror) StartAttempt() (attempt Attempt, err error) {
 	m.endAttempt()
 	attempt.Source = m.loadSource()
-	attempt.Log, attempt.Origin, err = m.reconcileLog(m.writer.discard)
+	attempt.Log, attempt.Origin, err = m.reconcileLog(m.takePartialAppendDiscard() || m.writer.discard)
 	m.writer.discard = false
 	return attempt, err
 }
@@ -132,8 +134,10 @@ func (m *Mirror) classifyFork(now time.Time, view *plan.View, attempt Attempt, f
 	if origin.Generation != attempt.Origin.Generation {
 		return ""
 	}
-	if m.hasOnlyPartialAppend(attempt) {
-		m.discardPartialAppend(now, view, attempt)
+	if m.hasOnlyPartialAppend(attempt.Log) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.discardPartialAppend(now, view, convertOrigin(origin))
 		return ""
 	}
 	m.writer.forks++
@@ -149,25 +153,4 @@ func (m *Mirror) classifyFork(now time.Time, view *plan.View, attempt Attempt, f
 		}
 	}
 	return fmt.Sprintf("%s has another history than this mirror: its position and chain hash are %s, the mirror's are %s", attempt.Source, fork.Remote, fork.Local)
-}
-
-// hasOnlyPartialAppend reports whether the copy ends after its verified prefix, but within the first append that follows it.
-// Reports name append boundaries, so no watermark counts on those events, and their conflict is no fork.
-func (m *Mirror) hasOnlyPartialAppend(attempt Attempt) bool {
-	verified, end := m.store.CheckMirror(m.Origin).Readable, attempt.Log.End()
-	boundary, err := attempt.Log.BoundaryAt(end)
-	return err == nil && verified == attempt.Origin.Watermark.Position && boundary.Position == verified && verified < end
-}
-
-// discardPartialAppend also keeps a receiver from copying the same events back from its peers before it takes the link.
-func (m *Mirror) discardPartialAppend(now time.Time, view *plan.View, attempt Attempt) {
-	m.writer.discard = true
-	if !attempt.Source.IsLink() {
-		return
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, report := range view.Reports {
-		m.retryTimes[plan.Source{Peer: report.Node}] = now.Add(discardDelay)
-	}
 }

@@ -226,6 +226,13 @@ func (s *server) fillArchives() {
 }
 
 func TestPartialAppendBeyondTheWatermarkIsNoFork(t *testing.T) {
+	// With the longer latency, the peers follow the receiver before it meets the conflict.
+	for _, latency := range []time.Duration{time.Millisecond, 300 * time.Millisecond} {
+		t.Run(latency.String(), func(t *testing.T) { restoreBeforePartialAppend(t, latency) })
+	}
+}
+
+func restoreBeforePartialAppend(t *testing.T, uplinkLatency time.Duration) {
 	f, site := bootstrapSite(t, *simulation.FirstSeed, 3)
 	origin := f.realms[0]
 	origin.requireAppend(0)
@@ -248,6 +255,7 @@ func TestPartialAppendBeyondTheWatermarkIsNoFork(t *testing.T) {
 	origin.restoreBackup(file, nil)
 	origin.requireAppend(0)
 
+	f.uplinkNetwork.Latency = uplinkLatency
 	f.uplinks[0].heal()
 	for _, node := range site.Nodes {
 		site.waitUntil("delivery: the mirror has the restored history", func() bool {

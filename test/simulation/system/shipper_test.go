@@ -121,7 +121,10 @@ func (s *shipper) buildView(status *consensus.Status) *plan.View {
 			local.Mirrors, m.needsAttempt = append(local.Mirrors, report), m.needsAttempt || isOutdated
 		}
 	}
-	s.health.Update(s.WallTime(), plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !s.reserve.IsFull(), Origins: origins, Members: status.Members}, local, peers)
+	if status.Confirmed {
+		local.OwnEnd = s.OwnLog().End()
+	}
+	s.health.Update(s.WallTime(), plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !s.reserve.IsFull(), IsStalled: status.IsStalled, Origins: origins, Members: status.Members}, local, peers)
 	for _, carried := range s.links {
 		local.Links = append(local.Links, carried.BuildReport(s, &s.realm.policy, local.HasQuorum))
 	}
