@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,6 +73,7 @@ func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 			later = append(later, points[index])
 		}
 	}
+	laterIndex := slices.IndexFunc(points, func(point machine.RestorePoint) bool { return point.IsLaterThan(file.Manifest) })
 	switch {
 	case err != nil:
 		return restoreSource{}, api.Errorf(api.CodeUnavailable, "cannot read the archive, which may have later events; repeat the restore, or pass --ignore-copies '*': %v", err)
@@ -80,6 +82,9 @@ func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 		source := newPointSource(point)
 		source.Uncommitted = file.Uncommitted
 		return source, err
+	case laterIndex >= 0:
+		return restoreSource{}, api.Errorf(api.CodeFailedPrecondition, "history %[1]s in the archive has events up to %[2]s, but does not continue this source; "+
+			"use --from-archive with --history %[1]s, or pass --ignore-copies '*' to restore without them", points[laterIndex].HistoryID(), points[laterIndex].CommitTime().Format(time.RFC3339))
 	case !file.IsFull && slices.ContainsFunc(points, func(point machine.RestorePoint) bool { return point.MirrorCount() > 0 }):
 		point, err := machine.ChooseRestorePoint(points, api.CurrentHistory)
 		if err != nil || point.OwnMark.Position >= file.Manifest.OwnMark.Position {

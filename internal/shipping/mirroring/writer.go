@@ -10,6 +10,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/background"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
@@ -86,6 +87,12 @@ func (w *writer) fetchFromLink(ctx context.Context, attempt replica.Attempt) (st
 		return nil, err
 	}
 	err = transfer.Fetch(ctx, conn, attempt.LogName(), w.newSink(attempt), w.completeOptions(ctx, attempt, background.CatchUp, options))
+	if event.IsDeleted(err) {
+		// The source ends within the deleted prefix of the mirror.
+		if position, _ := w.set.store.View().FindReplacedPosition(w.Origin, conn.Lineage); position > 0 {
+			err = &transfer.ForkError{Local: attempt.Origin.Watermark, Remote: event.Mark{Position: position}}
+		}
+	}
 	if errors.As(err, new(*transfer.ForkError)) {
 		err = cmp.Or(w.checkRelay(attempt, conn.Lineage), err)
 	}

@@ -48,6 +48,12 @@ func (p RestorePoint) continues(earlier RestorePoint) bool {
 	return hasMark
 }
 
+// IsLaterThan reports whether p has own events with later commit times than backup, unless it is known to be of another fleet.
+func (p RestorePoint) IsLaterThan(backup Manifest) bool {
+	lineage := backup.state.archive.findLog(backup.Realm).Lineage
+	return p.CommitTime().After(backup.CommitTime()) && (len(lineage) == 0 || p.lineage().Contains(lineage[0].HistoryID()))
+}
+
 // ChooseRestorePoint returns the point of history or, for api.CurrentHistory, the only one that no other continues.
 func ChooseRestorePoint(points []RestorePoint, history api.HistoryID) (RestorePoint, error) {
 	candidates := slices.DeleteFunc(slices.Clone(points), func(point RestorePoint) bool {

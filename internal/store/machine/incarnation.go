@@ -129,6 +129,20 @@ func findSharedEnd(local, remote Lineage) api.Position {
 	return 0
 }
 
+// FindReplacedPosition returns the first readable position of the mirror of origin that source has replaced
+// by a restore or another init, or 0. Unlike chain hashes, the lineages outlive the deletion of events.
+func (v *View) FindReplacedPosition(origin string, source Lineage) (api.Position, error) {
+	local, err := v.Lineage(origin)
+	if err != nil || len(source) == 0 || local.Contains(source.HistoryID()) {
+		return 0, err
+	}
+	readable, err := v.ReadablePosition(origin)
+	if sharedEnd := findSharedEnd(local, source); sharedEnd < readable {
+		return sharedEnd + 1, err
+	}
+	return 0, err
+}
+
 // planIncarnation returns the start of incarnation id after parent, which is a
 // mark of log. It keeps the commit time of parent: the realm has no clock yet, and
 // another one that is ahead would hold up all later commit times.

@@ -30,27 +30,32 @@ func (r *realm) findFollowingCarrier() *simulation.Node {
 }
 
 func TestLinkLeavesAFollowerThatCannotCommitWhatItReceives(t *testing.T) {
-	faults := map[string]func(site *realm, carrier *simulation.Node){
+	faults := map[string]func(hq *realm, carrier *simulation.Node){
 		"stalled disk": func(_ *realm, carrier *simulation.Node) { carrier.SyncLatency = time.Hour },
-		"reaches only the leader": func(site *realm, carrier *simulation.Node) {
-			site.Partition([]*simulation.Node{carrier}, simulation.ExcludeNodes(site.Nodes, carrier, site.FindLeader()))
+		"reaches only the leader": func(hq *realm, carrier *simulation.Node) {
+			hq.Partition([]*simulation.Node{carrier}, simulation.ExcludeNodes(hq.Nodes, carrier, hq.FindLeader()))
 		},
-		"sends only small messages": func(site *realm, carrier *simulation.Node) {
-			for _, peer := range simulation.ExcludeNodes(site.Nodes, carrier) {
-				site.Network.LimitSize(carrier.Name, peer.Name, 1400)
+		"sends only small messages": func(hq *realm, carrier *simulation.Node) {
+			for _, peer := range simulation.ExcludeNodes(hq.Nodes, carrier) {
+				hq.Network.LimitSize(carrier.Name, peer.Name, 250)
 			}
 		},
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
-			f, site := bootstrapSite(t, *simulation.FirstSeed, 5)
-			carrier := site.findFollowingCarrier()
-			injectFault(site, carrier)
-			f.realms[0].requireAppend(4000)
-			site.requireAppend(0)
-			site.requireReplay(time.Minute, f.mapEnds(site.findCommittedEnd), simulation.ExcludeNodes(site.Nodes, carrier)...)
-			site.waitWithTimeout(time.Minute, "another node has a link", func() bool {
-				return slices.ContainsFunc(site.Nodes, func(node *simulation.Node) bool { return node != carrier && len(site.servers[node].shipper.links) > 0 })
+			f := newFleet(t, *simulation.FirstSeed)
+			hq, origin := f.addRealm("hq", 5), f.addRealm("site", 1)
+			f.addUplink(origin, hq)
+			f.bootstrapRealms()
+			carrier := hq.findFollowingCarrier()
+			injectFault(hq, carrier)
+			for range 20 {
+				origin.requireAppend(4000)
+			}
+			hq.requireAppend(0)
+			hq.requireReplay(time.Minute, f.mapEnds(hq.findCommittedEnd), simulation.ExcludeNodes(hq.Nodes, carrier)...)
+			hq.waitWithTimeout(time.Minute, "another node has a link", func() bool {
+				return slices.ContainsFunc(hq.Nodes, func(node *simulation.Node) bool { return node != carrier && len(hq.servers[node].shipper.links) > 0 })
 			})
 		})
 	}

@@ -370,3 +370,31 @@ func TestSimulationNoticesPlantedPlacementBugs(t *testing.T) {
 		})
 	}
 }
+
+func TestPlacedMirrorsLeaveANodeThatReachesTooFewOthers(t *testing.T) {
+	f := newFleet(t, *simulation.FirstSeed)
+	r := f.addPlacedRealms(5)
+	f.bootstrapRealms()
+	startLoad := func() func() {
+		return f.startInEachRealm(func(r *realm) func() { return f.Repeat(100*time.Millisecond, r.sendRequest) })
+	}
+	stopLoad := startLoad()
+	f.RunFor(20 * time.Second)
+	stopLoad()
+	f.RunFor(20 * time.Second)
+	leader := r.FindLeader()
+	copyset := r.servers[leader].Origins()[0].Placement.Target().Nodes
+	require.NotContains(t, copyset, leader.Name)
+	healthy, degraded := []*simulation.Node{r.FindNode(copyset[0]), r.FindNode(copyset[1])}, r.FindNode(copyset[2])
+	r.Partition([]*simulation.Node{degraded}, healthy)
+	f.RunFor(5 * time.Second)
+	startLoad()
+	f.RunFor(5 * time.Second)
+
+	simulation.CutPower(simulation.ExcludeNodes(r.Nodes, append(healthy, degraded, leader)...)...)
+	f.RunFor(5 * time.Second)
+	ends := f.mapEnds(r.findCommittedEnd)
+	r.waitUntil("delivery: the watermarks advance", func() bool {
+		return !slices.ContainsFunc(r.servers[leader].Origins(), func(origin machine.Origin) bool { return origin.Watermark.Position < ends[origin.Realm] })
+	})
+}
