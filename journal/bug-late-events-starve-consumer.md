@@ -9,3 +9,5 @@ Found by an independent model tester. A consumer that took longer than ten rebui
 **Not fixed.** The owner does not know the runs of another realm, so a consumer there is still canceled by each rebuild.
 
 **Test.** `TestConsumersFinishUnderContinuousArrivals`. **Cost.** A stale partition, and a want for it, can wait for the length of such a run.
+Two designs for that were examined and not built. Delaying the import of the invalidation would also delay the origin's real taints and its answers.
+Letting the run publish needs an exception in the lineage check, which keeps tainted inputs out of use.

@@ -44,3 +44,22 @@ func TestKnownIssueTaintForARelayedRealmWithoutJobsEnds(t *testing.T) {
 		knownissue.ExpectFailure(t, call(t, site.GetTaint, api.GetRequest{ID: id}).State != api.TaintPending, "a realm that does not mirror the requester never answers")
 	})
 }
+
+func TestKnownIssueLargeOutputThatAnotherRealmMissesIsRebuilt(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		site.applyJobs(newJob("large"))
+		hq.applyJobs(newJob("report", "@site/large"))
+		site.setBehavior(func(*model.RunScheduled) (time.Duration, model.RunOutcome) {
+			return time.Second, model.RunOutcome{State: api.RunSucceeded, Output: &api.Output{SizeBytes: api.MaxOutputBytes + 1}}
+		})
+		lost := site.build("site/large")
+		hq.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+			if run.Inputs[0].RunID == lost.RunID {
+				return time.Second, model.RunOutcome{State: api.RunFailed, Reason: model.ReasonLaunchFailed, AbsentInputs: []string{lost.Partition}}
+			}
+			return time.Second, success
+		})
+		want := call(t, hq.GetWant, api.GetRequest{ID: hq.createWant("hq/report"), Wait: true})
+		knownissue.ExpectFailure(t, want.State == api.WantSatisfied, "a worker of another realm cannot tell a lost file from a directory that it does not share")
+	})
+}

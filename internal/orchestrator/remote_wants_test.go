@@ -150,3 +150,12 @@ func TestWantReflectsALateEventWhoseLineagePassesThroughAnotherRealm(t *testing.
 		}
 	})
 }
+
+func TestAbandonedTaintForACutOffRealmIsFailed(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, _ *testRealm, isLinkUp *atomic.Bool) {
+		isLinkUp.Store(false)
+		id := call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "site/a"}).ID
+		hq.sealStream(model.KindTaint.Stream("hq", id))
+		require.Equal(t, api.TaintFailed, call(t, hq.GetTaint, api.GetRequest{ID: id, Wait: true}).State)
+	})
+}

@@ -96,7 +96,7 @@ func describeListedTaint(q *query, realm, id string) (api.Taint, string, error) 
 }
 
 func describeTaint(q *query, realm, id string) (taint api.Taint, openStream string, err error) {
-	first, _, err := q.readEnds(model.KindTaint, realm, id)
+	first, ownLast, err := q.readEnds(model.KindTaint, realm, id)
 	if err != nil {
 		return taint, "", err
 	}
@@ -110,10 +110,14 @@ func describeTaint(q *query, realm, id string) (taint api.Taint, openStream stri
 	}
 	openStream, last, isDelivered, err := q.readOwnerEnd(newTaintRequest(taint))
 	taint.PendingDelivery = !isDelivered
+	isAbandoned := ownLast.Seal && !last.Seal
+	if isAbandoned {
+		last = ownLast
+	}
 	if last.Seal {
 		taint.State, openStream = api.TaintApplied, ""
 	}
-	if last.Seal && last.Type != model.TypeTaintApplied {
+	if isAbandoned || last.Seal && last.Type != model.TypeTaintApplied {
 		refused, _ := model.Decode[model.TaintRefused](last) // An admin can seal the stream with any event.
 		taint.State, taint.Message = api.TaintFailed, cmp.Or(refused.Message, model.FormatMessage("an event of type %q has sealed stream %q", last.Type, last.Stream))
 	}
