@@ -87,3 +87,5 @@ The other prolonged its load to 6 min 47 s and was in its final replays. They co
 | `TestSlowOrFailingArchiveIsNotReportedAsDeletedEventsAtASite` | Its setup waited until the site's whole log was archived. The 12 last events, of a checkpoint, followed the last upload, and a quiet log may wait longer than the test. | Unchanged. Without that wait and the one for the deleted files, a read once succeeded although the archive failed. |
 | `TestInterruptedSnapshotsResumeAndConvergeAtTheFullWriteRate` | The receiver caught up and was then elected, so it needed no further snapshot. | Unchanged. |
 | `TestStalledSubscribersCostBoundedMemoryAndResumeWithoutAGap` | The test took 531 s, and a stalled HTTP subscription ended within an event. The guess is the node's write timeout. | Unchanged. |
+
+[bug-ci-starved-tests](bug-ci-starved-tests.md) has the later reproductions of these failures.

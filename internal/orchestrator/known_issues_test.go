@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -32,6 +34,8 @@ func TestKnownIssueConsumerInAnotherRealmFinishesUnderContinuousArrivals(t *test
 			advanceTime(20 * time.Second)
 		}
 		knownissue.ExpectFailure(t, hq.getWant(id).State == api.WantSatisfied, "each rebuild of the input cancels the run")
+		advanceTime(15 * time.Minute)
+		require.Equal(t, api.WantSatisfied, hq.getWant(id).State, "the arrivals have ended")
 	})
 }
 
