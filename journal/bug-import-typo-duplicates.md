@@ -23,3 +23,8 @@ stored lines must be removed with the edit.
 
 One refused append per realm and 1,000 streams, and memory for each stream's name. While one of its realms is unreachable, such a file
 stores nothing.
+
+## A variant
+
+A tester showed that a grown file skipped the check of seals, because one stored ID decides the answer to a whole probe. Such a probe
+is now repeated with new IDs. `TestGrownFileWithALineForASealedStreamAppendsNothing` shows it.

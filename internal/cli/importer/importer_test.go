@@ -213,3 +213,18 @@ func TestKnownIssueConcurrentImportsIntoAContendedStreamStoreEachLineOnce(t *tes
 	f.requireImport()
 	knownissue.ExpectFailure(t, f.readStream() == formatNumbers(0, 200), "the last attempt of an import into a contended stream is unconditional")
 }
+
+func TestGrownFileWithALineForASealedStreamAppendsNothing(t *testing.T) {
+	f := newLogFixture(t)
+	importText := func(text string) (Summary, error) {
+		return Import(t.Context(), f.store, strings.NewReader(text), Options{Type: "T", ExpectedVersion: api.AnyVersion, Overlap: OverlapSkip})
+	}
+	const original = `{"stream":"hq/idle"}` + "\n" + `{"stream":"hq/closed"}` + "\n"
+	for _, text := range []string{original, `{"stream":"hq/closed","seal":true}`, original} {
+		_, err := importText(text)
+		require.NoError(t, err)
+	}
+	summary, err := importText(original + strings.Repeat(`{"stream":"hq/log"}`+"\n", 1500) + `{"stream":"hq/closed"}`)
+	require.ErrorContains(t, err, "line 1503: stream_sealed")
+	require.Zero(t, summary.AppendedCount)
+}

@@ -50,7 +50,7 @@ func (c *preflightCheck) probeStreams(ctx context.Context, store Appender, findI
 	for lines := range slices.Chunk(c.lastLines, maxBatchEvents) {
 		records := make([]record, len(lines))
 		for index, line := range lines {
-			records[index] = record{lineNumber: line.lineNumber, stream: line.stream, event: api.NewEvent{ID: line.ownID, Type: probeEventType}}
+			records[index] = record{lineNumber: line.lineNumber, stream: line.stream, event: api.NewEvent{ID: line.ownID, Type: probeEventType, Seal: line.isSeal}}
 			if line.ownID == "" {
 				records[index].event.ID = findIDPrefix(line.eventIndex) + strconv.Itoa(line.eventIndex)
 			}
@@ -64,19 +64,38 @@ func (c *preflightCheck) probeStreams(ctx context.Context, store Appender, findI
 	return nil
 }
 
-// probeRecords sends records of different streams of one realm in an append that cannot
-// succeed, as probeIDs does. It bisects a refusal that one stream can cause, to name its line.
-func probeRecords(ctx context.Context, store Appender, records []record) error {
+// sendProbe sends records of different streams of one realm in an append that cannot succeed, as probeIDs does.
+func sendProbe(ctx context.Context, store Appender, records []record) error {
 	appends := make([]api.StreamAppend, len(records))
 	for index, record := range records {
 		appends[index] = api.StreamAppend{Stream: record.stream, ExpectedVersion: api.AnyVersion, Events: []api.NewEvent{record.event}}
 	}
 	appends[len(appends)-1].ExpectedVersion = impossibleVersion
 	_, err := store.Append(ctx, appends...)
+	return err
+}
+
+// probeRecords bisects a refusal that one stream can cause, to name its line.
+func probeRecords(ctx context.Context, store Appender, records []record) error {
+	hasStoredID := func(err error) bool {
+		return api.CodeOf(err) == api.CodeEventIDConflict || api.CodeOf(err) == api.CodeEventIDExpired
+	}
+	err := sendProbe(ctx, store, records)
+	if hasStoredID(err) {
+		// A stored ID hides every seal, so new IDs look for those that the file itself does not set.
+		unsealed := slices.DeleteFunc(slices.Clone(records), func(record record) bool { return record.event.Seal })
+		if len(records) == 1 || len(unsealed) == 0 {
+			return nil
+		}
+		for index := range unsealed {
+			unsealed[index].event.ID = api.NewID()
+		}
+		err = sendProbe(ctx, store, unsealed)
+	}
 	switch code := api.CodeOf(err); {
-	case err == nil || code == api.CodeWrongExpectedVersion || code == api.CodeEventIDConflict || code == api.CodeEventIDExpired:
+	case err == nil || code == api.CodeWrongExpectedVersion:
 		return nil
-	case len(records) > 1 && (code == api.CodeStreamSealed || code == api.CodeInvalidArgument || code == api.CodePermissionDenied):
+	case len(records) > 1 && (hasStoredID(err) || code == api.CodeStreamSealed || code == api.CodeInvalidArgument || code == api.CodePermissionDenied):
 		if err := probeRecords(ctx, store, records[:len(records)/2]); err != nil {
 			return err
 		}
