@@ -21,3 +21,8 @@ worked.
 ## Cost
 
 A job that relied on the greedy split of an ambiguous path needs another separator.
+
+## A regression of the first fix
+
+It required the ISO form of all time variables of a path or of none, so a tester found `{day}-{hour}` refused for `2027-01-08-09`.
+Each segment is now split by itself, with the ISO or compact form for as many variables as possible, and digits for the others.

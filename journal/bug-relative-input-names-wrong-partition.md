@@ -19,3 +19,8 @@ the want if it needs a carry. Under another name, eight digits that are a date o
 ## Cost
 
 A counter without padding needs a name other than these four.
+
+## A variant
+
+A tester showed that `{{day-6}..{day}}` of a compact day still counted numbers across the end of a month. Such an interval now becomes a list.
+A range without a variable still counts numbers, so that stored backfills keep their partitions. `TestIntervalOfACompactTimeFollowsTheCalendar` shows it.

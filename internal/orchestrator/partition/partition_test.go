@@ -112,6 +112,12 @@ func TestSegmentWithSeveralVariablesIsSplitAtItsDateOrRefused(t *testing.T) {
 		{"{zone}-{day}", "north-east-2025-06-02", "map[day:2025-06-02 zone:north-east]"},
 		{"{day}-{zone}", "2025-06-02-north-east", "map[day:2025-06-02 zone:north-east]"},
 		{"{year}-{month}-{day}", "2025-06-02", "map[day:02 month:06 year:2025]"},
+		{"{day}-{hour}", "2027-01-08-09", "map[day:2027-01-08 hour:09]"},
+		{"{zone}-{day}-{hour}", "north-east-2027-01-08-09", "map[day:2027-01-08 hour:09 zone:north-east]"},
+		{"{day}/{hour}/{zone}-{month}", "2027-01-08/09/north-2027-01", "map[day:2027-01-08 hour:09 month:2027-01 zone:north]"},
+		{"{zone}-{day}", "north-2-20270108", "map[day:20270108 zone:north-2]"},
+		{"{zone}-{hour}", "north-east-09", "map[hour:09 zone:north-east]"},
+		{"{hour}-{zone}", "09-north-east", "map[hour:09 zone:north-east]"},
 		{"{crop}-{zone}", "basil-north", "map[crop:basil zone:north]"},
 		{"{crop}-{zone}", "basil-north-east", ""},
 		{"{zone}-{day}", "north-06-02", ""},
@@ -144,5 +150,16 @@ func TestOffsetOfATimeVariableFollowsTheCalendarOrFails(t *testing.T) {
 			require.NoError(t, err, test)
 			require.Equal(t, test[2], shifted, test)
 		}
+	}
+}
+
+func TestIntervalOfACompactTimeFollowsTheCalendar(t *testing.T) {
+	for template, expected := range map[string]string{
+		"{{day-3}..{day}}": "{20270130,20270131,20270201,20270202}", "{20270131..{day}}": "{20270131,20270201,20270202}",
+		"{{day-1}..{day}}": "{20270201..20270202}", "{{month-2}..{month}}/{1..{batch}}": "{202611,202612,202701}/{1..3}",
+	} {
+		text, err := Substitute(template, map[string]string{"day": "20270202", "month": "202701", "batch": "3"})
+		require.NoError(t, err)
+		require.Equal(t, expected, text)
 	}
 }

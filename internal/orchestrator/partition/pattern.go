@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -9,28 +8,17 @@ import (
 	"strings"
 )
 
-var (
-	variableSyntax = regexp.MustCompile(`\{[A-Za-z][A-Za-z0-9_]*\}`)
-	// sharedSegmentSyntax finds two variables in one segment.
-	sharedSegmentSyntax = regexp.MustCompile(`\}[^/]*\{`)
-)
-
-// timeSyntax has the form of the variables that name a period.
-var timeSyntax = map[string]string{
-	"month": `\d{4}-\d\d`, "day": `\d{4}-\d\d-\d\d`, "hour": `\d{4}-\d\d-\d\dT\d\d`, "minute": `\d{4}-\d\d-\d\dT\d\d:\d\d`,
-}
+var variableSyntax = regexp.MustCompile(`\{[A-Za-z][A-Za-z0-9_]*\}`)
 
 // Pattern is a path with variables such as {day}. A variable matches one or
 // more characters within a segment.
 type Pattern struct {
-	text      string
-	variables []string
-	// The first of splitters that matches a path gives the values.
-	splitters []splitter
+	text       string
+	variables  []string
+	expression *regexp.Regexp
+	// sharedSegments are those with several variables.
+	sharedSegments []sharedSegment
 }
-
-// splitter has the expressions that give the earlier variables of a segment their longest and their shortest values.
-type splitter struct{ greedy, lazy *regexp.Regexp }
 
 // ParsePattern parses text.
 func ParsePattern(text string) (*Pattern, error) {
@@ -53,19 +41,11 @@ func ParsePattern(text string) (*Pattern, error) {
 	for index, literal := range literals {
 		literals[index] = regexp.QuoteMeta(literal)
 	}
-	compile := func(syntax map[string]string, defaultSyntax string) *regexp.Regexp {
-		expression := literals[0]
-		for index, name := range pattern.variables {
-			expression += "(" + cmp.Or(syntax[name], defaultSyntax) + ")" + literals[index+1]
+	pattern.expression = regexp.MustCompile("^" + strings.Join(literals, "([^/]+)") + "$")
+	for index, segment := range strings.Split(text, "/") {
+		if literals, variables := SplitTemplate(segment); len(variables) > 1 {
+			pattern.sharedSegments = append(pattern.sharedSegments, newSharedSegment(index, literals, variables))
 		}
-		return regexp.MustCompile("^" + expression + "$")
-	}
-	if !sharedSegmentSyntax.MatchString(text) {
-		pattern.splitters = []splitter{{greedy: compile(nil, "[^/]+")}}
-		return pattern, nil
-	}
-	for _, syntax := range []map[string]string{timeSyntax, nil} {
-		pattern.splitters = append(pattern.splitters, splitter{compile(syntax, "[^/]+"), compile(syntax, "[^/]+?")})
 	}
 	return pattern, nil
 }
@@ -76,49 +56,44 @@ func (p *Pattern) Variables() []string { return p.variables }
 // Match returns the values of the variables in path. Each value is a valid
 // segment by itself, so that a job can use it in a file name or an argument.
 func (p *Pattern) Match(path string) (values map[string]string, matches bool) {
-	values, _ = p.splitPath(path)
-	return values, values != nil
+	if values = extractValues(p.expression, p.variables, path); values == nil {
+		return nil, false
+	}
+	for _, segment := range p.sharedSegments {
+		preferred, _ := segment.splitValues(path)
+		maps.Copy(values, preferred)
+	}
+	return values, true
 }
 
-// CheckUniqueMatch returns an error if a segment of path can be split between its variables in several ways.
+// CheckUniqueMatch returns an error if a segment of path, which must match, can be split between its variables in several ways.
 func (p *Pattern) CheckUniqueMatch(path string) error {
-	values, matching := p.splitPath(path)
-	if matching.lazy == nil {
-		return nil
-	}
-	if other := p.extractValues(matching.lazy, path); other != nil && !maps.Equal(values, other) {
-		format := func(values map[string]string) string { return strings.TrimPrefix(fmt.Sprint(values), "map") }
-		return fmt.Errorf("pattern %q is ambiguous for %q: %s or %s; separate the variables with a character that their values lack", p.text, path, format(values), format(other))
+	for _, segment := range p.sharedSegments {
+		if preferred, other := segment.splitValues(path); other != nil && !maps.Equal(preferred, other) {
+			format := func(values map[string]string) string { return strings.TrimPrefix(fmt.Sprint(values), "map") }
+			return fmt.Errorf("pattern %q is ambiguous for %q: %s or %s; separate the variables with a character that their values lack", p.text, path, format(preferred), format(other))
+		}
 	}
 	return nil
 }
 
-func (p *Pattern) splitPath(path string) (values map[string]string, matching splitter) {
-	for _, candidate := range p.splitters {
-		if values := p.extractValues(candidate.greedy, path); values != nil {
-			return values, candidate
-		}
-	}
-	return nil, splitter{}
+// Overlaps reports whether some path matches both patterns.
+func (p *Pattern) Overlaps(other *Pattern) bool {
+	return GlobsOverlap(variableSyntax.ReplaceAllLiteralString(p.text, "?*"), variableSyntax.ReplaceAllLiteralString(other.text, "?*"))
 }
 
-// extractValues returns nil unless expression matches path with valid values.
-func (p *Pattern) extractValues(expression *regexp.Regexp, path string) map[string]string {
-	groups := expression.FindStringSubmatch(path)
+// extractValues returns nil unless expression matches text with a valid value for each of variables.
+func extractValues(expression *regexp.Regexp, variables []string, text string) map[string]string {
+	groups := expression.FindStringSubmatch(text)
 	if groups == nil {
 		return nil
 	}
-	values := make(map[string]string, len(p.variables))
-	for index, name := range p.variables {
+	values := make(map[string]string, len(variables))
+	for index, name := range variables {
 		if validateSegment(groups[index+1]) != nil {
 			return nil
 		}
 		values[name] = groups[index+1]
 	}
 	return values
-}
-
-// Overlaps reports whether some path matches both patterns.
-func (p *Pattern) Overlaps(other *Pattern) bool {
-	return GlobsOverlap(variableSyntax.ReplaceAllLiteralString(p.text, "?*"), variableSyntax.ReplaceAllLiteralString(other.text, "?*"))
 }

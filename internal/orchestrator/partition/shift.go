@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -17,6 +18,37 @@ func HasOffset(template string) bool {
 
 // Substitute replaces the variables of template by their values. An offset counts in the unit of the value.
 func Substitute(template string, values map[string]string) (result string, err error) {
+	return substituteReferences(intervalSyntax.ReplaceAllStringFunc(template, func(interval string) string { return listCompactTimes(interval, values) }), values)
+}
+
+// intervalSyntax matches an interval whose ends are numbers or variables.
+var intervalSyntax = regexp.MustCompile(`\{(\d+|\{[^{}]+\})\.\.(\d+|\{[^{}]+\})\}`)
+
+// listCompactTimes replaces an interval of a compact time by a list if it has a carry, at which a range would count on as a number.
+func listCompactTimes(interval string, values map[string]string) string {
+	reference := referenceSyntax.FindStringSubmatch(interval)
+	text, err := substituteReferences(interval, values)
+	if reference == nil || err != nil {
+		return interval
+	}
+	unit, isTimeName := numericTimeUnits[reference[1]]
+	first, last, _ := strings.Cut(strings.Trim(text, "{}"), "..")
+	if _, err := time.Parse(unit.layout, last); err != nil || !isTimeName || first >= last || first[:max(len(first)-2, 0)] == last[:len(last)-2] {
+		return interval
+	}
+	// A longer list is refused as a whole.
+	times := []string{first}
+	for times[len(times)-1] != last && len(times) <= maxListCombinations {
+		next, isTime := shiftTime(first, unit.layout, unit.seconds, len(times))
+		if !isTime {
+			return interval
+		}
+		times = append(times, next)
+	}
+	return "{" + strings.Join(times, ",") + "}"
+}
+
+func substituteReferences(template string, values map[string]string) (result string, err error) {
 	result = referenceSyntax.ReplaceAllStringFunc(template, func(reference string) string {
 		groups := referenceSyntax.FindStringSubmatch(reference)
 		value, found := values[groups[1]]
