@@ -61,7 +61,7 @@ func (e *execution) executeRun(ctx context.Context, position api.Position) (err 
 		watchdog: newFileWatchdog(stallTimeoutLeases * time.Duration(e.scheduled.LeaseTimeout)),
 	}
 	defer func() { _ = files.watchdog.runStep(e.reporting, files.remove) }() // The deletion continues after an error.
-	result := e.produceResult(ctx, files, position)
+	result := e.produceResult(ctx, files, first, position)
 	err = e.awaitLease(ctx, e.lease.IsStarted)
 	if err == nil {
 		err = e.reportResult(ctx, result)
@@ -134,28 +134,25 @@ func mergeCancellation(ctx, other context.Context) (context.Context, context.Can
 	}
 }
 
-func (e *execution) produceResult(runContext context.Context, files *workspace, position api.Position) jobResult {
+func (e *execution) produceResult(runContext context.Context, files *workspace, first api.Event, position api.Position) jobResult {
 	ctx, cancel := mergeCancellation(runContext, e.stopping)
 	defer cancel()
 	var exit supervisor.Exit
-	startTime := supervisor.Now()
 	command, err := e.prepareJob(ctx, files, position)
 	if err == nil {
-		exit, err = e.runJob(ctx, command, supervisor.Now()-startTime)
+		exit, err = e.runJob(ctx, command)
 	}
 	isPreparationTimeout := errors.Is(err, errPreparationTimeout)
 	isLeaseLapsed := exit.Killed && supervisor.Now() < e.timeoutTime
-	if isPreparationTimeout {
-		e.withLock(func() { isLeaseLapsed = supervisor.Now() >= e.lease.Deadline() })
-	}
-	isOutage := isLeaseLapsed && ctx.Err() == nil && e.wasStoreUnavailable(ctx)
+	isOutage := ctx.Err() == nil && (isLeaseLapsed && e.wasStoreUnavailable(ctx) ||
+		isPreparationTimeout && e.measureOutage(ctx, first) > max(minOutage, time.Duration(e.scheduled.Job.Timeout)/4))
 	var outcome model.RunOutcome
 	switch {
 	case (err != nil || exit.Killed || exit.Status.Signaled() || exit.LaunchError != "") && e.stopping.Err() != nil:
 		outcome = e.announceStoppedRun()
 	case isOutage:
 		outcome = model.RunOutcome{State: api.RunCanceled, Reason: model.ReasonStoreUnavailable,
-			Message: model.FormatMessage("the realm accepted no heartbeat within the lease timeout of %s, so worker %s ended the job", e.scheduled.LeaseTimeout, e.scheduled.Worker)}
+			Message: model.FormatMessage("the realm accepted no appends, so worker %s could not copy the inputs or renew the lease in time", e.scheduled.Worker)}
 	case isPreparationTimeout:
 		outcome = model.NewRunFailure(model.ReasonTimeout, "the job exceeded its timeout of %s: %v", e.scheduled.Job.Timeout, err)
 	case model.IsDeleted(err):
@@ -175,7 +172,7 @@ func (e *execution) produceResult(runContext context.Context, files *workspace, 
 	return jobResult{RunOutcome: outcome}
 }
 
-// prepareJob creates the run's files, within the job's timeout.
+// prepareJob creates the run's files, within the job's timeout. The process gets that time again, so an outage takes none of it.
 func (e *execution) prepareJob(ctx context.Context, files *workspace, position api.Position) (supervisor.Command, error) {
 	// The step's reads end only after runStep has returned, so that their error does not replace the timeout's.
 	readContext, cancelReads := context.WithCancel(context.WithoutCancel(ctx))
@@ -213,9 +210,8 @@ func (e *execution) collectResult(ctx context.Context, files *workspace, status 
 	}
 }
 
-// runJob returns once no process of the job is left. The job is killed when ctx
-// is done, or when it has used the part of its timeout that preparationTime has left.
-func (e *execution) runJob(ctx context.Context, command supervisor.Command, preparationTime time.Duration) (exit supervisor.Exit, err error) {
+// runJob returns once no process of the job is left. The job is killed when ctx is done.
+func (e *execution) runJob(ctx context.Context, command supervisor.Command) (exit supervisor.Exit, err error) {
 	if err := e.slots.Acquire(ctx, 1); err != nil {
 		return exit, err
 	}
@@ -225,9 +221,9 @@ func (e *execution) runJob(ctx context.Context, command supervisor.Command, prep
 		return exit, err
 	}
 	e.withLock(func() {
-		startTime := supervisor.Now() - preparationTime
-		e.timeoutTime = startTime + time.Duration(e.scheduled.Job.Timeout)
-		if e.timeoutTime <= startTime {
+		now := supervisor.Now()
+		e.timeoutTime = now + time.Duration(e.scheduled.Job.Timeout)
+		if e.timeoutTime <= now {
 			e.timeoutTime = math.MaxInt64
 		}
 		e.job, err = e.supervisor.Launch(command, min(e.lease.Deadline(), e.timeoutTime))

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -131,6 +132,29 @@ func TestTimeoutEndsARunWhoseInputCopyIsBlocked(t *testing.T) {
 	run := f.awaitRun("a")
 	require.Equal(t, model.ReasonTimeout, run.Reason)
 	require.Contains(t, run.Message, "still copying")
+}
+
+func TestOutageDuringTheCopyOfInputsUsesNoAttempt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 0)
+	f.startWorker("w")
+	f.startJob("large", `head -c 16777217 /dev/zero > "$REALMLOG_OUTPUT"`)
+	isBlocking, release := holdWriteLease(t, filepath.Join(f.directory, "outputs-w", filepath.Base(f.awaitOutput("large").URI)))
+	const timeout = 5 * time.Second
+	var outageEnd atomic.Pointer[time.Time]
+	f.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+		if end := outageEnd.Load(); end != nil && time.Now().Before(*end) {
+			return buildtest.RefuseAppends(appends, commit)
+		} else if end != nil {
+			release()
+		} else if buildtest.HasEventType(appends, model.TypeRunStarted) && buildtest.PollUntil(isBlocking) {
+			outageEnd.Store(new(time.Now().Add(timeout + time.Second)))
+		}
+		return commit()
+	})
+	f.startJob("a", "true", setInputs("large"), func(job *api.Job) { job.Timeout = api.Duration(timeout) })
+	run := f.awaitRun("a")
+	require.Equal(t, api.RunSucceeded, run.State, run.Message)
 }
 
 func TestRunWithoutATimeoutEndsIfItsInputIsBlocked(t *testing.T) {

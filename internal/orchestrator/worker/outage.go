@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -10,6 +11,9 @@ import (
 
 // maxClockEvents exceeds the count of lease clock events in one lease timeout.
 const maxClockEvents = 256
+
+// minOutage exceeds the time that the lease clock loses through the latency of its own commits.
+const minOutage = time.Second
 
 // wasStoreUnavailable reports whether the lease has lapsed because the realm accepted no appends. Then the
 // scheduler could not advance the lease clock either. If it could, the cause is this worker, its link or the job.
@@ -21,12 +25,40 @@ func (e *execution) wasStoreUnavailable(ctx context.Context) bool {
 	if err != nil {
 		return api.CodeOf(err) == api.CodeNotFound
 	}
-	var elapsed time.Duration
-	for _, event := range page.Events {
-		if advanced, err := model.Decode[model.LeaseClockAdvanced](event); err == nil && event.Position > renewalPosition {
+	// Without an outage, the clock has advanced by 9/10 of the timeout, less at most one tick of 1/15.
+	return sumClockEvents(page.Events, renewalPosition) < time.Duration(e.scheduled.LeaseTimeout)*3/4
+}
+
+// measureOutage returns for how long the lease clock has stood still since scheduled, the first event of the run.
+// It waits for the clock's next event, which follows the end of an outage.
+func (e *execution) measureOutage(ctx context.Context, scheduled api.Event) (outage time.Duration) {
+	request := api.ReadStreamRequest{Stream: model.ClockStream(e.realm), Backward: true, Limit: api.MaxPageEvents}
+	read := func() (api.StreamPage, error) { return e.Store.ReadStream(ctx, request) }
+	page, err := retryCall(ctx, read)
+	if api.CodeOf(err) == api.CodeNotFound {
+		page, err = api.StreamPage{LastVersion: api.NoStream}, nil
+	}
+	events := slices.DeleteFunc(page.Events, func(event api.Event) bool { return event.Position < scheduled.Position })
+	start := scheduled.Time
+	if len(events) == api.MaxPageEvents {
+		start = events[len(events)-1].Time
+	}
+	request = api.ReadStreamRequest{Stream: request.Stream, From: new(page.LastVersion + 1), History: api.CurrentHistory, Limit: 1, Wait: true}
+	for page.Events = nil; err == nil && len(page.Events) == 0 && !page.Sealed; {
+		page, err = retryCall(ctx, read)
+	}
+	if len(page.Events) == 0 {
+		return 0
+	}
+	return page.Events[0].Time.Sub(start) - sumClockEvents(append(events, page.Events...), scheduled.Position)
+}
+
+// sumClockEvents returns how far those of events that follow position have advanced the lease clock.
+func sumClockEvents(events []api.Event, position api.Position) (elapsed time.Duration) {
+	for _, event := range events {
+		if advanced, err := model.Decode[model.LeaseClockAdvanced](event); err == nil && event.Position > position {
 			elapsed += time.Duration(advanced.Elapsed)
 		}
 	}
-	// Without an outage, the clock has advanced by 9/10 of the timeout, less at most one tick of 1/15.
-	return elapsed < time.Duration(e.scheduled.LeaseTimeout)*3/4
+	return elapsed
 }
