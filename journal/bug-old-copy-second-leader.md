@@ -19,4 +19,5 @@ so nodes with a known boot epoch are exempt. Letting any node end on a contradic
 **Limit.** With both the disk and `members` from before the growth, and no contact for 5 s, nothing tells the node from a realm of one that was moved.
 
 **Simulation.** Both random consensus tests passed 600 new seeds after this change, 300 after the [changes to elections](bug-restart-loop-blocks-election.md),
-and 1,300 after the [vote floor of a corrupt WAL](bug-one-wal-sector-on-three-nodes.md).
+1,300 after the [vote floor of a corrupt WAL](bug-one-wal-sector-on-three-nodes.md), and 600 after its correction. The whole-system tests of random
+faults and of power loss then passed 40 new seeds each. A wider run of those ended at the 10 minute limit of `go test`, without a result.

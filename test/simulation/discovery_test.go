@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
@@ -80,6 +81,23 @@ func TestSoleVoterStopsWhenAPeerHasALaterMembership(t *testing.T) {
 	first.ExpectedError = core.ErrDiverged
 	r.realm.Network.Heal()
 	r.waitUntil(2*time.Second, "the first node stops", func() bool { return !first.IsRunning() })
+}
+
+// The node has the same disk, configuration and messages as a realm of one node that was moved or is new, which must serve.
+func TestKnownIssueIsolatedNodeWithAnOldConfigurationLeadsAlone(t *testing.T) {
+	for _, isEmpty := range []bool{false, true} {
+		r, first, _, old := growFromOneNode(t)
+		r.isolateGroup(first)
+		r.realm.NewMachine = newRealmTest(t, *simulation.FirstSeed).realm.NewMachine
+		if isEmpty {
+			restartOnDisk(first, vfs.NewMemory())
+			startFuture(first, startBootstrap)
+		} else {
+			restartOnDisk(first, old.Copy())
+		}
+		r.RunFor(2 * gracePeriod)
+		knownissue.ExpectFailure(t, !first.Status().Confirmed, "an isolated node whose disk and members list predate the growth of its realm serves alone")
+	}
 }
 
 func TestCopiesDoNotWaitForARemovedMemberInTheirConfiguration(t *testing.T) {
