@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"iter"
 	"slices"
 	"sync/atomic"
@@ -40,6 +41,8 @@ type savedCursor struct {
 	Types        []string  `json:"types,omitempty"`
 	// Since is the earliest of the runs without a cursor. A later one, as from a relative time, would skip the events in between.
 	Since time.Time `json:"since,omitzero"`
+	// ScanStart is the After and the Token of the run that has saved Token without a cursor. A run with another start ignores that token.
+	ScanStart string `json:"scan_start,omitempty"`
 }
 
 // saveMetadata is the metadata of a cursor event.
@@ -67,6 +70,8 @@ type Consumer struct {
 	store   api.Store
 	stream  string
 	request api.ReadEventsRequest
+	// scanStart describes the start that the caller has given.
+	scanStart string
 	// openedAt is the realm time at openedLocally. It is zero if the node reports none.
 	openedAt, openedLocally time.Time
 
@@ -120,7 +125,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 	}
 	c := &Consumer{
 		store: store, stream: status.Realm + "/" + api.ConsumerStreamPrefix + name, request: request,
-		openedAt: status.Clock.Time, openedLocally: time.Now(),
+		openedAt: status.Clock.Time, openedLocally: time.Now(), scanStart: fmt.Sprint(request.After, " ", request.Token),
 		saved: savedCursor{
 			processedEvent: processedEvent{Cursor: request.After}, Realm: request.Realm, Since: request.Filter.Since,
 			StreamPrefix: request.Filter.StreamPrefix, Types: slices.Sorted(slices.Values(request.Filter.Types)),
@@ -214,8 +219,8 @@ func (c *Consumer) establishSince(ctx context.Context, stored savedCursor) error
 	isEarlier := !c.saved.Since.IsZero() && c.saved.Since.Before(stored.Since)
 	if c.version != api.NoStream && stored.hasSameSelection(c.saved) && !isEarlier {
 		c.saved.Since = stored.Since
-		if stored.Token != "" && c.request.After == 0 && c.request.Token == "" {
-			c.saved.Token, c.request.Token, c.request.History = stored.Token, stored.Token, 0
+		if stored.Token != "" && stored.ScanStart == c.scanStart {
+			c.saved.Token, c.request.Token, c.request.After, c.request.History = stored.Token, stored.Token, 0, 0
 		}
 		return nil
 	}

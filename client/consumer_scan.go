@@ -48,6 +48,7 @@ func (c *Consumer) findUnsavedScan() api.Token {
 // buildSave returns the next save, which has the last acknowledged event or else a later token.
 func (c *Consumer) buildSave() savedCursor {
 	save := c.saved
+	save.ScanStart = ""
 	switch token := c.findUnsavedScan(); {
 	case c.hasUnsavedCursor():
 		save.processedEvent = *c.acknowledged.Load()
@@ -56,7 +57,7 @@ func (c *Consumer) buildSave() savedCursor {
 		save.Token = token
 	}
 	if !c.hasStoredCursor && c.acknowledged.Load().Cursor == 0 {
-		save.Cursor = 0 // It was request.After.
+		save.Cursor, save.ScanStart = 0, c.scanStart // The cursor was request.After.
 	}
 	return save
 }

@@ -390,3 +390,20 @@ func TestConsumerDoesNotReadAgainTheEventsThatItsFilterHasSkipped(t *testing.T) 
 		})
 	}
 }
+
+func TestScanOfAConsumerWithoutACursorAppliesOnlyToTheSameStart(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		f.appendReadings("a")
+		for range 100 {
+			_, err := f.store.Append(t.Context(), api.StreamAppend{Stream: "hq/other", ExpectedVersion: api.AnyVersion, Events: []api.NewEvent{{ID: api.NewID(), Type: "Other"}}})
+			require.NoError(t, err)
+		}
+		request := selectReadings()
+		request.After = 10
+		require.NoError(t, f.openConsumer(request).Close())
+		require.Equal(t, []string{"a"}, f.openConsumer(selectReadings()).eventIDs)
+		restarted, err := client.OpenConsumer(t.Context(), trimmedStore{f.store, 100}, "warehouse", request)
+		require.NoError(t, err)
+		require.NoError(t, restarted.Close())
+	})
+}

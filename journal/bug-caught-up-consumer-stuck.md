@@ -29,3 +29,8 @@ An idle consumer appends up to one event per minute and one per run.
 A group had the same fault for events that the node filters out, which its count of skipped events omitted. A member now saves
 its last token when it leaves, or a minute after its last record, if that is 16 events plus two per member ahead.
 `TestIdleGroupSavesItsProgressPastEventsThatTheNodeFiltersOut` in `internal/consumergroup` shows it.
+
+## A regression of the first fix
+
+A tester showed that a run with a mistaken `--after` and no output then fixed the start of a new name. Until a consumer has a cursor, its
+scan now applies only to runs with the same start. `TestScanOfAConsumerWithoutACursorAppliesOnlyToTheSameStart` shows it.
