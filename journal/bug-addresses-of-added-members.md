@@ -15,4 +15,6 @@ Preferring the configured address was rejected: it may belong to a running prede
 **Tests.** `TestRealmWithAddedMembersResumesAtNewAddresses`, `TestProbesOfACloneDoNotDivertMessagesFromAnAddedMember` and
 `TestChangeOfAddressReplacesTheConnection` failed before.
 
-**Cost.** After each start, a moved added member is reached 3 to 6 s late, because the stored address is not rewritten.
+A second model tester found that two moved members could alternate out of phase for 20 s. A probe that reports the configured address now selects it at once.
+
+**Cost.** The stored address is not rewritten, so after each start two moved added members reach each other 3 s late.

@@ -13,6 +13,9 @@ If a partition hides the peers, the new realm refuses requests while more foreig
 `TestBootstrapIsRefusedWhileAnUnconfiguredPeerHasARealm` and
 `TestNewRealmRefusesRequestsWhileALargerOneListsItsNode` failed before.
 
+The first version also counted foreign nodes without a majority, so two survivors stopped a realm that was restored on one node.
+A second model tester found that; `TestSurvivorsWithoutAMajorityDoNotStopANewRealm` covers it.
+
 **Cost.** That delay. A surviving node of a lost realm must be stopped before its peers are founded again.
 
 **Limit.** Between an `init` in a partition and its end, the new realm acknowledges appends.

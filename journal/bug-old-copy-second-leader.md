@@ -14,6 +14,10 @@ so nodes with a known boot epoch are exempt. Letting any node end on a contradic
 
 **Tests.** `TestDiskFromBeforeTheGrowthDoesNotLeadASecondRealm` and `TestSoleVoterStopsWhenAPeerHasALaterMembership` failed before.
 
+A second model tester found two gaps. A second history led again after a restart, because the node learned the later membership before it had served.
+Such a sole voter now never campaigns, and ends if it has committed another entry at that index (`TestSecondHistoryIsNotContinuedAfterARestart`).
+And a copy from before a promotion did not wait for the learner (`TestCopyFromBeforeAPromotionWaitsForTheLearner`).
+
 **Cost.** A realm whose directories were all copied or touched resumes no earlier than 5 s after the start, also one of a single node.
 
 **Limit.** With both the disk and `members` from before the growth, and no contact for 5 s, nothing tells the node from a realm of one that was moved.

@@ -14,4 +14,7 @@ Treating every unregistered node as absent was rejected: it may hold the only co
 
 **Tests.** `TestNodeInARestartLoopDoesNotBlockAnElection` and `TestOneSlowDiskDoesNotDelayARestartOfTheOthers` failed before.
 
+The first version took the flag of an abstention for the sender's state, which restarted the grace period. A second model tester measured 10.6 s instead of 6.3 s for a
+restart in a bare majority. `TestRestartOfAFollowerInABareMajorityCostsOneGracePeriod` covers it.
+
 **Cost.** Those two kinds of node now count as absent in the [fault bound](../docs/recovery.md#fault-bound). Syncs just below 5 s still delay a restart.

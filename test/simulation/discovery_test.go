@@ -145,6 +145,48 @@ func TestNewRealmRefusesRequestsWhileALargerOneListsItsNode(t *testing.T) {
 	require.ErrorContains(t, r.awaitFuture(first, (*core.Core).ReadBarrier), "another realm ID")
 }
 
+func TestSurvivorsWithoutAMajorityDoNotStopANewRealm(t *testing.T) {
+	r, first, added, _ := growFromOneNode(t)
+	simulation.CutPower(added[2:]...)
+	r.isolateGroup(first)
+	r.realm.NewMachine = newRealmTest(t, *simulation.FirstSeed).realm.NewMachine
+	restartOnDisk(first, vfs.NewMemory())
+	require.NoError(t, r.awaitFuture(first, startBootstrap))
+	r.RunFor(gracePeriod)
+	r.realm.Network.Heal()
+	r.RunFor(2 * time.Second)
+	require.NoError(t, r.awaitFuture(first, (*core.Core).ReadBarrier))
+}
+
+func TestSecondHistoryIsNotContinuedAfterARestart(t *testing.T) {
+	r, first, added, old := growFromOneNode(t)
+	r.isolateGroup(first)
+	fork := newRealmTest(t, *simulation.FirstSeed)
+	r.realm.NewMachine = fork.realm.NewMachine
+	restartOnDisk(first, old)
+	// The second history passes the index of the last membership, and the disk version that peers have seen.
+	for range 200 {
+		r.waitUntil(recoveryTimeout, "the first node commits alone", fork.propose(first, 0).isAcknowledged)
+	}
+	first.Kill()
+	first.Config.Members, first.ExpectedError = added[0].Config.Members, core.ErrDiverged
+	r.realm.Network.Heal()
+	first.Start()
+	r.waitUntil(recoveryTimeout, "the first node stops or serves", func() bool { return !first.IsRunning() || first.Status().Confirmed })
+	require.False(t, first.IsRunning())
+}
+
+func TestCopyFromBeforeAPromotionWaitsForTheLearner(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	first := r.bootstrapRealm(1)[0]
+	learner := r.realm.AddNodes(1)[0]
+	require.Empty(t, r.changeMembership(wire.OperationAdd, learner))
+	first.Config.Members = learner.Config.Members
+	restartOnDisk(first, first.FS.Copy())
+	r.requireNoLeader()
+	r.requireWholeHistory(first, learner)
+}
+
 func TestVoterThatMissedTheGrowthCompletesAMajority(t *testing.T) {
 	r := newRealmTest(t, *simulation.FirstSeed)
 	r.realm.ChecksAddresses = true
@@ -166,6 +208,11 @@ func TestRealmWithAddedMembersResumesAtNewAddresses(t *testing.T) {
 	for _, node := range r.realm.Nodes {
 		node.Config.Members = members
 	}
+	// The added members try their addresses out of phase.
+	for index, node := range r.realm.Nodes {
+		r.After(time.Duration(index%2)*2900*time.Millisecond, node.Start)
+	}
+	r.realm.WaitUntilServing(gracePeriod, r.realm.Nodes)
 	r.requireWholeHistory(r.realm.Nodes...)
 	r.RunFor(2 * gracePeriod)
 	for _, node := range r.realm.Nodes {

@@ -110,3 +110,15 @@ func TestOneSlowDiskDoesNotDelayARestartOfTheOthers(t *testing.T) {
 	simulation.StartNodes(others...)
 	r.realm.WaitUntilServing(gracePeriod+2*time.Second, others)
 }
+
+func TestRestartOfAFollowerInABareMajorityCostsOneGracePeriod(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	nodes := r.bootstrapRealm(3)
+	nodes[2].Kill()
+	r.RunFor(2 * gracePeriod)
+	nodes[1].Kill()
+	r.propose(nodes[0], 0)
+	r.RunFor(3 * time.Second)
+	nodes[1].Start()
+	r.realm.WaitUntilServing(gracePeriod+3*time.Second, nodes[:2])
+}

@@ -37,12 +37,14 @@ func (t *peerTable) resolveAddress(target *peer) {
 }
 
 // recordReportedAddress selects the primary address once a process runs there, so that all nodes prefer it to a clone.
+// It selects the configured address if a process runs there and the current one does not answer.
 func (t *peerTable) recordReportedAddress(sender *peer, address string) {
 	if address != sender.reportedAddress {
 		sender.reportedAddress = address
 		t.resolveAddress(sender)
 	}
-	if address == sender.primaryAddress && address != sender.address {
+	hasMoved := address != "" && address == t.findConfigured(sender.name).PeerAddress && !t.isReachable(sender.name)
+	if (address == sender.primaryAddress || hasMoved) && address != sender.address {
 		sender.address, sender.addressSince = address, t.now
 	}
 }

@@ -23,6 +23,7 @@ func (c *Core) advanceRecovery() {
 		c.joinRealm()
 		return
 	}
+	c.detectSecondHistory()
 	isAbstaining := c.now < c.election.abstainUntil || c.writer.measureWriteAge() > c.config.GracePeriod || c.hasOutlierDisk()
 	c.recovery.updateImpairment(c.computeFlags(), isAbstaining)
 	c.recovery.learnVoteFloor(c.log.lastEntry())

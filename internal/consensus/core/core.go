@@ -190,6 +190,7 @@ func (c *Core) Receive(from string, message wire.Message) {
 		return
 	}
 	sender.lastMessage, sender.hasRealm = c.now, message.RealmID != uuid.Nil
+	sender.hasQuorum = message.Flags.Has(wire.FlagConfirmed) && !message.Flags.Has(wire.FlagImpaired)
 	if prepared := c.state.Prepared; prepared != nil && prepared.RealmID == message.RealmID {
 		c.commitBootstrap()
 	}
@@ -200,7 +201,7 @@ func (c *Core) Receive(from string, message wire.Message) {
 		return
 	}
 	if sameRealm {
-		if !c.peers.isFromOtherProcess(sender, message) {
+		if !c.peers.isFromOtherProcess(sender, message) && !isAbstention(message) {
 			sender.flags, sender.refused = message.Flags, false
 		}
 		c.observeHeader(sender, message.Header)

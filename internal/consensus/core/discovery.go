@@ -25,13 +25,15 @@ func (r *recovery) mayBeCopy() bool {
 	return r.findSuffixDamage()&(wire.DamageCopy|wire.DamageTouched) != 0
 }
 
-// hasSilentNewNode reports whether a configured node that this disk has never known as a member has not answered.
+// hasSilentNewNode reports whether a configured node has not answered that may have become a voter
+// since this disk was written: a learner, or one that it has never known as a member.
 func (r *recovery) hasSilentNewNode() bool {
 	return slices.ContainsFunc(r.config.Members, func(configured api.Member) bool {
-		_, isMember := r.state.Membership.Find(configured.Name)
+		member, isMember := r.state.Membership.Find(configured.Name)
 		known := r.peers.find(configured.Name)
 		hasAnswered := known != nil && (known.answer != nil || known.foreign)
-		return !isMember && !hasAnswered && r.state.Epochs.Get(wire.NodeID(configured.Name)) == 0
+		isUnknown := !isMember && r.state.Epochs.Get(wire.NodeID(configured.Name)) == 0
+		return configured.Name != r.config.Node && !hasAnswered && (isUnknown || member.Learner && !member.Storage)
 	})
 }
 
@@ -53,11 +55,15 @@ func (r *recovery) awaitsLaterMembership() bool {
 	}
 }
 
-// detectLaterMembership ends a sole voter that has served, if a peer has the later membership reported.
-// No other node could have committed that, so this disk was rolled back and has begun a second history.
-func (c *Core) detectLaterMembership(reported wire.Membership) {
-	isLocal := func(name string) bool { return name == c.config.Node }
-	if c.recovery.wasConfirmed && reported.Index > c.log.membership.Index && c.log.membership.HasAll(isLocal) {
+// isObsoleteSoleVoter reports whether this node is the sole voter in its log, but has learned of a later membership.
+// Only it could have committed that, so its log lacks entries that it once had, and it must not campaign.
+func (c *Core) isObsoleteSoleVoter() bool {
+	return c.state.Membership.Index > c.log.membership.Index && c.log.membership.HasAll(func(name string) bool { return name == c.config.Node })
+}
+
+// detectSecondHistory ends an obsolete sole voter that has served, or has committed another entry at the index of the later membership.
+func (c *Core) detectSecondHistory() {
+	if c.isObsoleteSoleVoter() && (c.recovery.wasConfirmed || c.state.Membership.Index <= c.log.scannedIndex) {
 		c.applier.hasDiverged = true
 		c.reportDivergence()
 	}
@@ -80,12 +86,12 @@ func (c *Core) awaitsFirstMessages() bool {
 	return c.config.AcceptsPeers && len(c.config.Members) <= maxMinorityCount && c.now < firstMessageTimeout
 }
 
-// isOutnumbered reports whether the non-members that send messages with another realm ID exceed the
+// isOutnumbered reports whether the non-members that have a quorum under another realm ID exceed the
 // voters. This node was then bootstrapped again while it was a member of a larger realm, which still runs.
 func (t *peerTable) isOutnumbered() bool {
 	foreignCount := 0
 	for _, known := range t.all {
-		if known.foreign && known.member == nil && t.now-known.lastMessage < contactTimeout {
+		if known.foreign && known.hasQuorum && known.member == nil && t.now-known.lastMessage < contactTimeout {
 			foreignCount++
 		}
 	}

@@ -49,7 +49,7 @@ type vote struct {
 
 func (c *Core) canCampaign() bool {
 	member, found := c.log.membership.Find(c.config.Node)
-	return found && !member.Learner && c.recovery.canVoteFor(c.log.lastEntry()) && c.now >= c.election.abstainUntil
+	return found && !member.Learner && !c.isObsoleteSoleVoter() && c.recovery.canVoteFor(c.log.lastEntry()) && c.now >= c.election.abstainUntil
 }
 
 // recordSchedulingDelay lets one late timer at most double the estimate, so that

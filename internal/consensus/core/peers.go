@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/kolvana/realmlog/internal/consensus/realmclock"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
@@ -23,6 +25,8 @@ type peer struct {
 	member *wire.Member
 	// hasRealm means that its last message had a realm ID, and foreign that it was another one.
 	hasRealm, foreign bool
+	// hasQuorum means that it was confirmed and reached a majority of its realm at its last message.
+	hasQuorum bool
 	// refused means that it has refused a connection since its last message.
 	refused     bool
 	flags       wire.Flags
@@ -122,6 +126,12 @@ func (t *peerTable) isReachable(name string) bool {
 // isFromOtherProcess reports whether message is a probe from another process than the one that answers for sender: a new boot or a clone.
 func (t *peerTable) isFromOtherProcess(sender *peer, message wire.Message) bool {
 	return message.Control != nil && message.Control.Probe != nil && t.isReachable(sender.name) && message.Control.Probe.Nonce != sender.answer.Nonce
+}
+
+// isAbstention reports whether message is a rejected vote with wire.FlagDamaged, which an undamaged node also sends to abstain.
+func isAbstention(message wire.Message) bool {
+	isVote := message.Raft.GetType() == raftpb.MsgVoteResp || message.Raft.GetType() == raftpb.MsgPreVoteResp
+	return isVote && message.Raft.GetReject() && message.Flags.Has(wire.FlagDamaged)
 }
 
 func (t *peerTable) listUnreachableVoters() []string {

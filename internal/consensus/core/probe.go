@@ -113,7 +113,6 @@ func (c *Core) receiveAnswer(sender *peer, header wire.Header, answer *wire.Answ
 			c.markRolledBack(sender)
 		}
 		if answer.Membership != nil {
-			c.detectLaterMembership(*answer.Membership)
 			c.learnMembership(*answer.Membership)
 		}
 		c.finishMembershipChanges()
