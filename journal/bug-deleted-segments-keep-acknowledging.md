@@ -8,7 +8,9 @@
 - **Fix.** Each check compares the inode and birth time of the oldest and the active segment with the previous check. A cleanup by age starts with the oldest.
   The log's own truncations, drops and replacements are exempt. A first version held the layout lock, which `SkipTo` does not take; the
   check now loads the state after the stamp instead.
+- **Variant.** A second tester showed the same with `truncate -s 0`, which keeps the inode. Comparing sizes would miss it, because the next block extends
+  the file again. The check reads the first 64 bytes, which a truncation leaves as zeros (`TestCheckFilesReportsATruncatedSegment...`).
 - **Tests.** `TestCheckFilesReportsADeletedSegmentThatAnAppendHasCreatedAgain`, `TestCheckFilesAcceptsTheLogsOwnChanges`, and in the fault suite
   `TestNodeEndsOnceItsSegmentsAreDeletedAndRecoversFromItsPeers`. The tester's script passes.
-- **Cost.** Four `statx` calls per second. A single node whose segment is deleted now exits and repairs after its restart.
-- **Limit.** Appends of the second before the check are acknowledged; the WAL has them. Another segment's loss is found by a read or the scrub.
+- **Cost.** Four `statx` calls and four small reads per second. A single node whose segment is deleted now exits and repairs after its restart.
+- **Limit.** Appends of the second before the check are acknowledged; the WAL has them. A partial truncation or the loss of another segment is found by a read or the scrub.

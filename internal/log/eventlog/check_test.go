@@ -1,6 +1,7 @@
 package eventlog_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +37,15 @@ func TestCheckFilesAcceptsTheLogsOwnChanges(t *testing.T) {
 	}
 	require.NotEmpty(t, log.ListAbsent())
 	require.NoError(t, log.CheckFiles())
+}
+
+func TestCheckFilesReportsATruncatedSegmentThatAnAppendHasExtended(t *testing.T) {
+	events := eventlogtest.GenerateSensorEvents(1, 1024)
+	fs, log := openSyncedLog(t, events[:512])
+	require.NoError(t, log.CheckFiles())
+	file, err := fs.Open(eventlogtest.ListFiles(t, fs, ".seg")[0])
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(file.Truncate(0), file.Close()))
+	require.NoError(t, log.Append(events[512:]))
+	require.ErrorIs(t, log.CheckFiles(), vfs.ErrReplaced)
 }
