@@ -26,3 +26,11 @@ In these two cases overlapping imports can still store lines twice.
 ## Cost
 
 A file without IDs whose first stream has other writers is checked up to four times.
+
+## Contended streams
+
+The unconditional fourth attempt still stored lines twice. After a conflict, the import now reads the new events, and retries at once, up to 20 times, if
+none is its own line under another ID. With `--overlap skip` it is then refused instead of dropping the condition.
+`TestConcurrentImportsIntoAContendedStreamStoreEachLineOnce` and `TestImportOfAGrowingFileIsRefusedIfItsStreamNeverRests` show that.
+Without that flag the last attempt stays unconditional, so that a file can be imported into a stream that never rests.
+No fix was found for a user without a read grant: a condition needs the exact version, and a refusal would stop all such importers.

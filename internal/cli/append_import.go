@@ -83,11 +83,7 @@ type realmClients struct {
 }
 
 func (r *realmClients) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
-	realm := ""
-	if !isRealmSelected(r.command) {
-		realm = extractRealm(appends[0].Stream)
-	}
-	connection, err := r.connectRealm(realm)
+	connection, err := r.connectRealm(extractRealm(appends[0].Stream))
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +93,18 @@ func (r *realmClients) Append(ctx context.Context, appends ...api.StreamAppend) 
 	return connection.Append(ctx, appends...)
 }
 
+func (r *realmClients) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	connection, err := r.connectRealm(extractRealm(request.Stream))
+	if err != nil {
+		return api.StreamPage{}, err
+	}
+	return connection.ReadStream(ctx, request)
+}
+
 func (r *realmClients) connectRealm(realm string) (*client.Client, error) {
+	if isRealmSelected(r.command) {
+		realm = ""
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.clients[realm] == nil {

@@ -24,6 +24,10 @@ func (s recordingStore) Append(_ context.Context, appends ...api.StreamAppend) (
 	return make([]api.AppendResult, len(appends)), nil
 }
 
+func (recordingStore) ReadStream(context.Context, api.ReadStreamRequest) (api.StreamPage, error) {
+	return api.StreamPage{}, api.Errorf(api.CodePermissionDenied, "the store only records appends")
+}
+
 func importText(t *testing.T, text string, options Options) (events []string, err error) {
 	store := make(recordingStore, 10)
 	_, err = Import(t.Context(), store, strings.NewReader(text), options)

@@ -17,6 +17,7 @@ import (
 // Appender is the part of api.Store that an import needs. It must be safe for concurrent use.
 type Appender interface {
 	Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error)
+	ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error)
 }
 
 // Options configure an import.
@@ -91,6 +92,10 @@ func Import(ctx context.Context, store Appender, input io.Reader, options Option
 		if !errors.Is(err, errAnchorOutdated) {
 			return summary, err
 		}
+		if attempt == maxConditionalAttempts && options.Overlap == OverlapSkip {
+			return summary, api.Errorf(api.CodeFailedPrecondition, "other writers keep changing the stream of the first new line, "+
+				"so a concurrent import of this file cannot be ruled out; repeat the import, or give the lines IDs")
+		}
 		appendedCount = summary.AppendedCount
 		if _, err := input.(io.Seeker).Seek(source.start, io.SeekStart); err != nil {
 			return summary, err
@@ -98,7 +103,8 @@ func Import(ctx context.Context, store Appender, input io.Reader, options Option
 	}
 }
 
-// maxConditionalAttempts bounds the attempts that end with errAnchorOutdated, so that other writers of a stream cannot starve an import.
+// maxConditionalAttempts bounds the attempts that end with errAnchorOutdated, so that other writers of a stream cannot
+// starve an import. Then one with OverlapSkip, whose file is known to grow, is refused, and any other drops its condition.
 const maxConditionalAttempts = 3
 
 var errAnchorOutdated = errors.New("the stream has changed since the search for earlier imports")
@@ -155,6 +161,13 @@ func (s *sink) appendBatch(ctx context.Context, batch []record) error {
 func (s *sink) appendRecords(ctx context.Context, records []record) error {
 	appends := s.buildAppends(records)
 	results, err := s.store.Append(ctx, appends...)
+	for count := 0; api.CodeOf(err) == api.CodeWrongExpectedVersion && records[0].expectedVersion != nil; count++ {
+		if count == maxAnchorRetries || !skipUnrelatedEvents(ctx, s.store, &records[0]) {
+			return errAnchorOutdated
+		}
+		appends = s.buildAppends(records)
+		results, err = s.store.Append(ctx, appends...)
+	}
 	if api.CodeOf(err) == api.CodeEventIDConflict && len(records) > 1 {
 		if err := s.appendRecords(ctx, records[:len(records)/2]); err != nil {
 			return err
@@ -163,9 +176,6 @@ func (s *sink) appendRecords(ctx context.Context, records []record) error {
 	}
 	if api.CodeOf(err) == api.CodeEventIDExpired {
 		return s.appendUnexpired(ctx, records, err)
-	}
-	if api.CodeOf(err) == api.CodeWrongExpectedVersion && records[0].expectedVersion != nil {
-		return errAnchorOutdated
 	}
 	if err != nil {
 		return fmt.Errorf("stopped at line %d: %w", records[0].lineNumber, err)

@@ -189,8 +189,7 @@ func TestPipeAppendsTheRowsBeforeAMalformedOne(t *testing.T) {
 	}
 }
 
-// expireConditions appends another writer's event before each of the first count conditional appends to logStream,
-// and runs action before the next append of lines.
+// expireConditions appends another writer's event before each of the first count appends of lines, and runs action before the next.
 func (f *logFixture) expireConditions(count int, action func()) {
 	f.runBeforeAppend("T", func() {
 		if count == 0 {
@@ -203,7 +202,7 @@ func (f *logFixture) expireConditions(count int, action func()) {
 	})
 }
 
-func TestKnownIssueConcurrentImportsIntoAContendedStreamStoreEachLineOnce(t *testing.T) {
+func TestConcurrentImportsIntoAContendedStreamStoreEachLineOnce(t *testing.T) {
 	f := newLogFixture(t)
 	f.writeFile(formatNumbers(0, 100))
 	f.expireConditions(maxConditionalAttempts, func() {
@@ -211,7 +210,36 @@ func TestKnownIssueConcurrentImportsIntoAContendedStreamStoreEachLineOnce(t *tes
 		f.requireImport()
 	})
 	f.requireImport()
-	knownissue.ExpectFailure(t, f.readStream() == formatNumbers(0, 200), "the last attempt of an import into a contended stream is unconditional")
+	require.Equal(t, formatNumbers(0, 200), f.readStream())
+}
+
+func TestImportOfAGrowingFileIsRefusedIfItsStreamNeverRests(t *testing.T) {
+	f := newLogFixture(t)
+	_, err := Import(t.Context(), contendedStore{f.store}, strings.NewReader("1"), logOptions)
+	require.ErrorContains(t, err, "give the lines IDs")
+	require.Empty(t, f.readStream())
+}
+
+// writeOnlyStore hides the current version, as from a user without a read grant.
+type writeOnlyStore struct{ *buildtest.Store }
+
+func (s writeOnlyStore) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
+	results, err := s.Store.Append(ctx, appends...)
+	if err != nil {
+		api.AsError(err, api.CodeInternal).CurrentVersion = nil
+	}
+	return results, err
+}
+
+func TestKnownIssueConcurrentImportsWithoutAReadGrantStoreEachLineOnce(t *testing.T) {
+	f := newLogFixture(t)
+	f.runBeforeAppend("T", func() {
+		f.writeFile(formatNumbers(0, 200))
+		f.requireImport()
+	})
+	_, err := Import(t.Context(), writeOnlyStore{f.store}, strings.NewReader(formatNumbers(0, 100)), logOptions)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, f.readStream() == formatNumbers(0, 200), "without a read grant, the first new line of an import is appended without a condition")
 }
 
 func TestGrownFileWithALineForASealedStreamAppendsNothing(t *testing.T) {

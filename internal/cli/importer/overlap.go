@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 )
@@ -159,6 +160,28 @@ func probeIDs(ctx context.Context, store Appender, stream string, ids ...string)
 		version, err = api.AsError(err, code).CurrentVersion, nil
 	}
 	return code, version, err
+}
+
+// maxAnchorRetries bounds the appends of an anchor after skipUnrelatedEvents.
+const maxAnchorRetries = 20
+
+// skipUnrelatedEvents advances the expected version of anchor to the end of its stream, which is much faster than
+// another search. It returns false if one of those events may be the same line under the ID of another import.
+func skipUnrelatedEvents(ctx context.Context, store Appender, anchor *record) bool {
+	suffix := "-" + strings.TrimPrefix(anchor.event.ID, anchor.idPrefix)
+	for lastVersion := api.StreamEnd; *anchor.expectedVersion < lastVersion; {
+		page, err := store.ReadStream(ctx, api.ReadStreamRequest{Stream: anchor.stream, From: new(*anchor.expectedVersion + 1), Limit: api.MaxPageEvents})
+		if err != nil || slices.ContainsFunc(page.Events, func(event api.Event) bool {
+			return strings.HasPrefix(event.ID, derivedIDPrefix) && strings.HasSuffix(event.ID, suffix)
+		}) {
+			return false
+		}
+		if len(page.Events) == 0 {
+			break // A mirror is behind, so the next append is refused again.
+		}
+		anchor.expectedVersion, lastVersion = new(page.Events[len(page.Events)-1].Version), min(lastVersion, page.LastVersion)
+	}
+	return true
 }
 
 // selectParts returns the prefixes that supply derived IDs, shortest first. The last is the whole file.

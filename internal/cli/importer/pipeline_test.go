@@ -16,6 +16,7 @@ import (
 
 // reorderingStore takes less time for each further append, so concurrent ones commit in reverse order.
 type reorderingStore struct {
+	Appender
 	sealedStream string
 
 	mutex                                       sync.Mutex
