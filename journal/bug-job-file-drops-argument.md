@@ -10,7 +10,7 @@ as `NULL` vanished in the same way.
 
 ## Fix
 
-Job, configuration and users files refuse tags other than the standard ones, anchors on empty values, and null keys. The library leaves no
+Job, configuration and users files refuse tags other than the standard ones, anchors on empty or unreferenced scalars, and null keys. The library leaves no
 trace of a lone `!`, so the check parses a copy in which that tag has a name.
 
 ## Test

@@ -18,8 +18,8 @@ var (
 	standardTags   = []string{"!!str", "!!int", "!!float", "!!bool", "!!null", "!!binary", "!!seq", "!!map", "!!merge"}
 )
 
-// CheckProperties refuses unquoted text in content that YAML takes for a tag, or for the
-// anchor of an empty value, and so removes from the value. It leaves syntax errors to the decoder.
+// CheckProperties refuses unquoted text in content that YAML takes for a tag, or for the anchor
+// of a scalar that is empty or has no alias, and so removes from the value. It leaves syntax errors to the decoder.
 func CheckProperties(content []byte) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(bareTagPattern.ReplaceAll(content, []byte("!"+bareTagName+"$1"))))
 	for {
@@ -27,21 +27,29 @@ func CheckProperties(content []byte) error {
 		if decoder.Decode(&document) != nil {
 			return nil
 		}
-		if err := checkNodeProperties(&document); err != nil {
+		if err := checkNodeProperties(&document, collectAliased(&document, map[*yaml.Node]bool{})); err != nil {
 			return err
 		}
 	}
 }
 
-func checkNodeProperties(node *yaml.Node) error {
+func collectAliased(node *yaml.Node, aliased map[*yaml.Node]bool) map[*yaml.Node]bool {
+	aliased[node.Alias] = true
+	for _, child := range node.Content {
+		collectAliased(child, aliased)
+	}
+	return aliased
+}
+
+func checkNodeProperties(node *yaml.Node, aliased map[*yaml.Node]bool) error {
 	if node.Style&yaml.TaggedStyle != 0 && !slices.Contains(standardTags, node.Tag) {
 		return fmt.Errorf("line %d: YAML reads %.100q as a tag; quote a text that starts with an exclamation mark", node.Line, strings.TrimSuffix(node.Tag, bareTagName))
 	}
-	if node.Anchor != "" && node.Tag == "!!null" && node.Value == "" {
+	if node.Anchor != "" && node.Kind == yaml.ScalarNode && (node.Tag == "!!null" && node.Value == "" || !aliased[node]) {
 		return fmt.Errorf("line %d: YAML reads %.100q as an anchor; quote a text that starts with &", node.Line, "&"+node.Anchor)
 	}
 	for _, child := range node.Content {
-		if err := checkNodeProperties(child); err != nil {
+		if err := checkNodeProperties(child, aliased); err != nil {
 			return err
 		}
 	}

@@ -50,6 +50,7 @@ func TestReadErrorNamesTheLineAndTheCause(t *testing.T) {
 		"labels:\n  é: b\n  ü: !": `:4: YAML reads "!" as a tag`,
 		"labels: {!a b: c}":       `:2: YAML reads "!a" as a tag`,
 		"labels:\n  a: &secret":   `:3: YAML reads "&secret" as an anchor`,
+		"labels: {a: &1 x}":       `:2: YAML reads "&1" as an anchor`,
 		"labels: {NULL: a}":       `:2: labels has the null key "NULL"`,
 		"labels: {a: ~}":          `:2: labels has the null value "~"`,
 		"labels:\n\ta: b":         `:3: found character that cannot start any token; indent with spaces`,
