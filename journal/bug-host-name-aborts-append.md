@@ -16,7 +16,8 @@ arrive.
 
 ## Test
 
-`TestSlowAppendStaysOnItsConnection` in `client` fails without either part.
+`TestBusyConnectionIsLeftOnlyForAnotherMember` and `TestNodeIsNotSilentWhileALargeAppendArrives` in `client`. They replace a test of a
+whole upload, which failed without either part but also depended on the load of the host.
 
 ## Cost
 
