@@ -1,0 +1,23 @@
+# A kept version is refused after a second restore of one backup
+
+An independent model tester found it. A reader saved `from` with the `history` of its page after one restore. After another restore of the
+same backup it got `failed_precondition` with a loss from position 1, although every event that it had seen was kept. This bug is open.
+
+## Cause
+
+A stream page has the latest history of its realm. The second restore does not know the ID of the first, so it cannot tell where they diverge.
+
+## Options
+
+Both were examined by reading, and neither was built.
+
+| Option | Obstacle |
+| --- | --- |
+| Accept an unknown history if the version precedes the restore | The ID may be of an older backup or of another `init`, so a lost version would be accepted. |
+| Return the history of the stream's last version | Named consumers and the Go client notice a restore by the latest history in a page. |
+
+The `history` of the last event that was read works.
+
+## Test
+
+The known-issue test in `internal/store/machine/second_restore_test.go`.
