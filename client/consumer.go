@@ -99,6 +99,8 @@ type Consumer struct {
 type pendingSave struct {
 	eventID string
 	value   savedCursor
+	// isScan is true if no event was processed since the last save. Such a save does not stop a successor that is already running.
+	isScan bool
 }
 
 func newPendingSave(value savedCursor) pendingSave {
@@ -217,7 +219,8 @@ func (c *Consumer) loadCursor(ctx context.Context) error {
 // it has acknowledged an event. Until there is a cursor, another selection or an earlier Since replaces the stored one.
 func (c *Consumer) establishSince(ctx context.Context, stored savedCursor) error {
 	isEarlier := !c.saved.Since.IsZero() && c.saved.Since.Before(stored.Since)
-	if c.version != api.NoStream && stored.hasSameSelection(c.saved) && !isEarlier {
+	isFirst := !c.saved.Since.IsZero() && stored.Since.IsZero() && stored.Token != ""
+	if c.version != api.NoStream && stored.hasSameSelection(c.saved) && !isEarlier && !isFirst {
 		c.saved.Since = stored.Since
 		if stored.Token != "" && stored.ScanStart == c.scanStart {
 			c.saved.Token, c.request.Token, c.request.After, c.request.History = stored.Token, stored.Token, 0, 0
@@ -310,6 +313,7 @@ func (c *Consumer) saveContinuously() {
 func (c *Consumer) saveCursor(ctx context.Context) error {
 	if c.pending == nil {
 		c.pending = new(newPendingSave(c.buildSave()))
+		c.pending.isScan = c.pending.value.Cursor == 0 || c.pending.value.Cursor == c.saved.Cursor
 	}
 	err := c.appendSave(ctx, *c.pending)
 	for api.CodeOf(err) == api.CodeWrongExpectedVersion {
@@ -330,7 +334,7 @@ func (c *Consumer) appendSave(ctx context.Context, save pendingSave) error {
 		return err
 	}
 	var metadata []byte
-	if !c.openedAt.IsZero() {
+	if !c.openedAt.IsZero() && !save.isScan {
 		// A retry may differ in its metadata.
 		metadata, _ = json.Marshal(saveMetadata{c.openedAt.Add(time.Since(c.openedLocally))}) // A realm time is valid.
 	}

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -405,5 +406,37 @@ func TestScanOfAConsumerWithoutACursorAppliesOnlyToTheSameStart(t *testing.T) {
 		restarted, err := client.OpenConsumer(t.Context(), trimmedStore{f.store, 100}, "warehouse", request)
 		require.NoError(t, err)
 		require.NoError(t, restarted.Close())
+	})
+}
+
+func TestIdlePredecessorHandsOverToAnOverlappingSuccessor(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		f.appendReadings(strings.Split("abcdefghijklmnopqrstuvwxyz", "")...)
+		clocked, request := clockedStore{f.store}, api.ReadEventsRequest{Filter: api.Filter{Types: []string{"Alarm"}}}
+		predecessor, err := client.OpenConsumer(t.Context(), clocked, "warehouse", request)
+		require.NoError(t, err)
+		successor, err := client.OpenConsumer(t.Context(), clocked, "warehouse", request)
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		for _, err := range predecessor.ReadPages(t.Context()) {
+			require.NoError(t, err)
+		}
+		require.NoError(t, predecessor.Close())
+		successor.Acknowledge(api.Event{Cursor: 1})
+		require.NoError(t, successor.Close())
+	})
+}
+
+func TestFirstSinceAppliesAfterARunThatOnlyScanned(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		for range 100 {
+			_, err := f.store.Append(t.Context(), api.StreamAppend{Stream: "hq/other", ExpectedVersion: api.AnyVersion, Events: []api.NewEvent{{ID: api.NewID(), Type: "Other"}}})
+			require.NoError(t, err)
+		}
+		request := selectReadings()
+		require.NoError(t, f.openConsumer(request).Close())
+		f.appendReadings("a")
+		request.Filter.Since = time.Now().Add(time.Hour)
+		require.Empty(t, f.openConsumer(request).eventIDs)
 	})
 }

@@ -34,3 +34,5 @@ its last token when it leaves, or a minute after its last record, if that is 16 
 
 A tester showed that a run with a mistaken `--after` and no output then fixed the start of a new name. Until a consumer has a cursor, its
 scan now applies only to runs with the same start. `TestScanOfAConsumerWithoutACursorAppliesOnlyToTheSameStart` shows it.
+The same tester saw that the idle save of a closing process stopped its successor, and read that such a save disabled a later first `--since`.
+An idle save now carries no time, and a first `Since` replaces it.

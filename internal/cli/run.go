@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/base/notify"
 )
 
 var runResource = resource[api.Run]{
@@ -44,11 +46,13 @@ func newRunLogsCommand() *cobra.Command {
 	return command
 }
 
+const logRetryInterval = 100 * time.Millisecond
+
 func printRunLogs(command *cobra.Command, builds api.Builds, request api.RunLogsRequest) error {
 	for {
 		logs, err := builds.GetRunLogs(command.Context(), request)
-		if request.Wait && api.IsTransient(err) && command.Context().Err() == nil {
-			continue // The client has already waited for its retry timeout.
+		if request.Wait && api.IsTransient(err) && notify.Sleep(command.Context(), logRetryInterval) == nil {
+			continue
 		}
 		if err != nil {
 			return err
