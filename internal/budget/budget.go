@@ -35,8 +35,8 @@ const (
 //     of the class. So slow clients finish in turn, and the other half keeps serving the queue. Ending only
 //     the call would free nothing: gRPC queues a call's status behind its unsent messages.
 type Budget struct {
-	livePages               *rate.Limiter
-	outputReads, trialReads *semaphore.Weighted
+	livePages                          *rate.Limiter
+	outputReads, listReads, trialReads *semaphore.Weighted
 	// clients has each open *Client as a key.
 	clients sync.Map
 
@@ -81,7 +81,7 @@ type waiter struct {
 // New returns a Budget of capacity bytes.
 func New(capacity int64) *Budget {
 	b := &Budget{sharedBytes: capacity, livePages: rate.NewLimiter(livePagesPerSecond, livePageBurst), outputReads: semaphore.NewWeighted(maxOutputReads)}
-	b.trialReads = semaphore.NewWeighted(maxTrialReads)
+	b.listReads, b.trialReads = semaphore.NewWeighted(maxListReads), semaphore.NewWeighted(maxTrialReads)
 	for class, limit := range classLimits {
 		state := &b.classes[class]
 		state.maxBytes = min(capacity/shareCount*limit.maxShares, limit.maxBytes)

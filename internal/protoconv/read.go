@@ -218,7 +218,11 @@ func FromStreamList(message *pb.StreamList) api.StreamList {
 
 // EncodeOutput returns output as an OutputContent in wire format.
 func EncodeOutput(output api.OutputContent) (event.Chunks, error) {
-	message := ToMessage(output, &pb.OutputContent{})
+	return EncodeMessage(ToMessage(output, &pb.OutputContent{}))
+}
+
+// EncodeMessage returns message in one pooled chunk.
+func EncodeMessage(message proto.Message) (event.Chunks, error) {
 	chunk := bufferpool.Get(proto.Size(message))
 	encoded, err := proto.MarshalOptions{}.MarshalAppend((*chunk)[:0], message)
 	*chunk = encoded

@@ -13,7 +13,9 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
+	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/server/grpcapi"
@@ -51,4 +53,34 @@ func TestUnaryCallIsAuthenticatedBeforeItsMessageAndEndsWithItsCredentials(t *te
 		require.Equal(t, codes.Unavailable, status.Code(call.RecvMsg(&pb.ReadEventsRequest{})))
 		require.Zero(t, backend.callCount.Load())
 	})
+}
+
+// largeBuilds answers with a list and a log of 200 KiB.
+type largeBuilds struct{ api.Builds }
+
+func (largeBuilds) ListWants(context.Context, api.BuildListRequest) (api.WantList, error) {
+	return api.WantList{Wants: []api.Want{{Message: strings.Repeat("x", 200<<10)}}}, nil
+}
+
+func (largeBuilds) GetRunLogs(context.Context, api.RunLogsRequest) (api.RunLogs, error) {
+	return api.RunLogs{Data: make([]byte, 200<<10)}, nil
+}
+
+func TestUnreadListsAndLogsCountAgainstTheReadBudget(t *testing.T) {
+	for _, method := range []string{pb.Builds_ListWants_FullMethodName, pb.Builds_GetRunLogs_FullMethodName} {
+		synctest.Test(t, func(t *testing.T) {
+			memory, listener := budget.New(budget.DefaultCapacity), bufconn.Listen(64<<10)
+			server := grpcapi.NewServer(grpcapi.Config{Backend: &countingBackend{}, Builds: largeBuilds{}})
+			go func() { _ = server.Serve(memory.WrapListener(listener, 1)) }()
+			defer server.Stop()
+			call, err := dialServer(t, listener.DialContext).NewStream(t.Context(), &grpc.StreamDesc{}, method)
+			require.NoError(t, err)
+			require.NoError(t, call.SendMsg(&emptypb.Empty{}))
+			synctest.Wait()
+			require.GreaterOrEqual(t, maps.Collect(memory.ListUsage())[budget.Read], int64(200<<10), method)
+			require.NoError(t, call.RecvMsg(&emptypb.Empty{}))
+			synctest.Wait()
+			require.Zero(t, maps.Collect(memory.ListUsage())[budget.Read])
+		})
+	}
 }

@@ -42,10 +42,6 @@ func (s buildsServer) GetJob(ctx context.Context, request *pb.JobRequest) (*pb.J
 	return callConverted(ctx, s.builds.GetJob, request, &pb.JobInfo{})
 }
 
-func (s buildsServer) ListJobs(ctx context.Context, request *pb.BuildListRequest) (*pb.JobList, error) {
-	return callConverted(ctx, s.builds.ListJobs, request, &pb.JobList{})
-}
-
 func (s buildsServer) CreateWant(ctx context.Context, request *pb.CreateWantRequest) (*pb.Want, error) {
 	return callConverted(ctx, s.builds.CreateWant, request, &pb.Want{})
 }
@@ -62,32 +58,16 @@ func (s buildsServer) ExplainWant(ctx context.Context, request *pb.GetRequest) (
 	return callConverted(ctx, s.builds.ExplainWant, request, &pb.WantExplanation{})
 }
 
-func (s buildsServer) ListWants(ctx context.Context, request *pb.BuildListRequest) (*pb.WantList, error) {
-	return callConverted(ctx, s.builds.ListWants, request, &pb.WantList{})
-}
-
 func (s buildsServer) GetRun(ctx context.Context, request *pb.GetRequest) (*pb.Run, error) {
 	return callConverted(ctx, s.builds.GetRun, request, &pb.Run{})
-}
-
-func (s buildsServer) GetRunLogs(ctx context.Context, request *pb.RunLogsRequest) (*pb.RunLogs, error) {
-	return callConverted(ctx, s.builds.GetRunLogs, request, &pb.RunLogs{})
 }
 
 func (s buildsServer) CancelRun(ctx context.Context, request *pb.CancelRequest) (*pb.Run, error) {
 	return callConverted(ctx, s.builds.CancelRun, request, &pb.Run{})
 }
 
-func (s buildsServer) ListRuns(ctx context.Context, request *pb.BuildListRequest) (*pb.RunList, error) {
-	return callConverted(ctx, s.builds.ListRuns, request, &pb.RunList{})
-}
-
 func (s buildsServer) GetPartition(ctx context.Context, request *pb.PartitionRequest) (*pb.Partition, error) {
 	return callConverted(ctx, s.builds.GetPartition, request, &pb.Partition{})
-}
-
-func (s buildsServer) ListPartitions(ctx context.Context, request *pb.BuildListRequest) (*pb.PartitionList, error) {
-	return callConverted(ctx, s.builds.ListPartitions, request, &pb.PartitionList{})
 }
 
 func (s buildsServer) CreateTaint(ctx context.Context, request *pb.CreateTaintRequest) (*pb.Taint, error) {
@@ -96,10 +76,6 @@ func (s buildsServer) CreateTaint(ctx context.Context, request *pb.CreateTaintRe
 
 func (s buildsServer) GetTaint(ctx context.Context, request *pb.GetRequest) (*pb.Taint, error) {
 	return callConverted(ctx, s.builds.GetTaint, request, &pb.Taint{})
-}
-
-func (s buildsServer) ListTaints(ctx context.Context, request *pb.BuildListRequest) (*pb.TaintList, error) {
-	return callConverted(ctx, s.builds.ListTaints, request, &pb.TaintList{})
 }
 
 func (s buildsServer) CreateBackfill(ctx context.Context, request *pb.CreateBackfillRequest) (*pb.Backfill, error) {
@@ -112,14 +88,6 @@ func (s buildsServer) GetBackfill(ctx context.Context, request *pb.GetRequest) (
 
 func (s buildsServer) CancelBackfill(ctx context.Context, request *pb.CancelRequest) (*pb.Backfill, error) {
 	return callConverted(ctx, s.builds.CancelBackfill, request, &pb.Backfill{})
-}
-
-func (s buildsServer) ListBackfills(ctx context.Context, request *pb.BuildListRequest) (*pb.BackfillList, error) {
-	return callConverted(ctx, s.builds.ListBackfills, request, &pb.BackfillList{})
-}
-
-func (s buildsServer) ListWorkers(ctx context.Context, request *pb.BuildListRequest) (*pb.WorkerList, error) {
-	return callConverted(ctx, s.builds.ListWorkers, request, &pb.WorkerList{})
 }
 
 func (s buildsServer) DrainWorker(ctx context.Context, request *pb.DrainWorkerRequest) (*pb.Worker, error) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
@@ -35,9 +36,30 @@ func describeBuildsService(server buildsServer) *grpc.ServiceDesc {
 		return protoconv.EncodeOutput(output)
 	}
 	description := replaceReadHandlers(pb.Builds_ServiceDesc, map[string]grpc.MethodHandler{
-		"GetOutput": newReadHandler(convert, readEncoded, func(chunks event.Chunks) event.Chunks { return chunks }),
+		"GetOutput":      newReadHandler(convert, readEncoded, func(chunks event.Chunks) event.Chunks { return chunks }),
+		"ListJobs":       newBuildReadHandler[pb.BuildListRequest, pb.JobList](budget.ChargeListReads(server.builds.ListJobs)),
+		"ListWants":      newBuildReadHandler[pb.BuildListRequest, pb.WantList](budget.ChargeListReads(server.builds.ListWants)),
+		"ListRuns":       newBuildReadHandler[pb.BuildListRequest, pb.RunList](budget.ChargeListReads(server.builds.ListRuns)),
+		"ListPartitions": newBuildReadHandler[pb.BuildListRequest, pb.PartitionList](budget.ChargeListReads(server.builds.ListPartitions)),
+		"ListTaints":     newBuildReadHandler[pb.BuildListRequest, pb.TaintList](budget.ChargeListReads(server.builds.ListTaints)),
+		"ListBackfills":  newBuildReadHandler[pb.BuildListRequest, pb.BackfillList](budget.ChargeListReads(server.builds.ListBackfills)),
+		"ListWorkers":    newBuildReadHandler[pb.BuildListRequest, pb.WorkerList](budget.ChargeListReads(server.builds.ListWorkers)),
+		"GetRunLogs":     newBuildReadHandler[pb.RunLogsRequest, pb.RunLogs](budget.ChargeLogReads(server.builds)),
 	})
 	return replaceLargeUnaryMethod(description, "ApplyJobs", server.serveApplyJobs)
+}
+
+// newBuildReadHandler serves read, whose request and answer have the messages Message and Reply.
+func newBuildReadHandler[Message, Reply, Request, Response any](read func(context.Context, Request) (Response, error)) grpc.MethodHandler {
+	convert := func(message *Message) Request { return protoconv.FromMessage[Request](any(message).(proto.Message)) }
+	readEncoded := func(ctx context.Context, request Request) (event.Chunks, error) {
+		response, err := read(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return protoconv.EncodeMessage(protoconv.ToMessage(response, any(new(Reply)).(proto.Message)))
+	}
+	return newReadHandler(convert, readEncoded, func(chunks event.Chunks) event.Chunks { return chunks })
 }
 
 // replaceReadHandlers returns description with the handlers of its unary reads replaced. A generated

@@ -18,30 +18,30 @@ import (
 func (h *handler) listBuildRoutes(builds api.Builds) map[string]http.Handler {
 	const get, post = http.MethodGet, http.MethodPost
 	return map[string]http.Handler{
-		"/v1/jobs": methods{get: serveQuery(builds.ListJobs, parseListRequest), post: serveCommand(h, builds.ApplyJobs, nil)},
+		"/v1/jobs": methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListJobs), parseListRequest), post: serveCommand(h, builds.ApplyJobs, nil)},
 		"/v1/jobs/{name...}": methods{
 			get:               serveQuery(builds.GetJob, func(name string, _ *query) api.JobRequest { return api.JobRequest{Name: name} }),
 			http.MethodPut:    serveCommand(h, newJobApplier(builds), func(job *api.Job) *string { return &job.Name }),
 			http.MethodDelete: serveCommand(h, builds.DeleteJob, selectJobName),
 		},
 		"/v1/jobs/{name}/rebuild":     methods{post: serveCommand(h, builds.RebuildJob, selectJobName)},
-		"/v1/wants":                   methods{get: serveQuery(builds.ListWants, parseListRequest), post: serveCommand(h, builds.CreateWant, nil)},
+		"/v1/wants":                   methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListWants), parseListRequest), post: serveCommand(h, builds.CreateWant, nil)},
 		"/v1/wants/{name...}":         methods{get: serveQuery(builds.GetWant, parseGetRequest)},
 		"/v1/wants/{name}/why":        methods{get: serveQuery(builds.ExplainWant, parseGetRequest)},
 		"/v1/wants/{name}/cancel":     methods{post: serveCommand(h, builds.CancelWant, selectCancelID)},
-		"/v1/runs":                    methods{get: serveQuery(builds.ListRuns, parseListRequest)},
+		"/v1/runs":                    methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListRuns), parseListRequest)},
 		"/v1/runs/{name...}":          methods{get: serveQuery(builds.GetRun, parseGetRequest)},
-		"/v1/runs/{name}/logs":        methods{get: serveQuery(builds.GetRunLogs, parseLogsRequest)},
+		"/v1/runs/{name}/logs":        methods{get: serveChargedQuery(budget.ChargeLogReads(builds), parseLogsRequest)},
 		"/v1/runs/{name}/cancel":      methods{post: serveCommand(h, builds.CancelRun, selectCancelID)},
-		"/v1/partitions":              methods{get: serveQuery(builds.ListPartitions, parseListRequest)},
+		"/v1/partitions":              methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListPartitions), parseListRequest)},
 		"/v1/partitions/{name...}":    methods{get: serveQuery(builds.GetPartition, func(name string, _ *query) api.PartitionRequest { return api.PartitionRequest{Partition: name} })},
 		"/v1/outputs/{name...}":       methods{get: chargeReads(serveOutput(builds))},
-		"/v1/taints":                  methods{get: serveQuery(builds.ListTaints, parseListRequest), post: serveCommand(h, builds.CreateTaint, nil)},
+		"/v1/taints":                  methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListTaints), parseListRequest), post: serveCommand(h, builds.CreateTaint, nil)},
 		"/v1/taints/{name...}":        methods{get: serveQuery(builds.GetTaint, parseGetRequest)},
-		"/v1/backfills":               methods{get: serveQuery(builds.ListBackfills, parseListRequest), post: serveCommand(h, builds.CreateBackfill, nil)},
+		"/v1/backfills":               methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListBackfills), parseListRequest), post: serveCommand(h, builds.CreateBackfill, nil)},
 		"/v1/backfills/{name...}":     methods{get: serveQuery(builds.GetBackfill, parseGetRequest)},
 		"/v1/backfills/{name}/cancel": methods{post: serveCommand(h, builds.CancelBackfill, selectCancelID)},
-		"/v1/workers":                 methods{get: serveQuery(builds.ListWorkers, parseListRequest)},
+		"/v1/workers":                 methods{get: serveChargedQuery(budget.ChargeListReads(builds.ListWorkers), parseListRequest)},
 		"/v1/workers/{name}/drain":    methods{post: serveCommand(h, builds.DrainWorker, func(request *api.DrainWorkerRequest) *string { return &request.Name })},
 	}
 }
@@ -53,6 +53,23 @@ func serveQuery[Request, Response any](read func(context.Context, Request) (Resp
 		response, err := callRead(request.Context(), parameters, read, parse(request.PathValue("name"), parameters))
 		return writeResult(writer, response, err)
 	}
+}
+
+// serveChargedQuery is serveQuery for a read whose answer counts against the read budget until it is sent.
+func serveChargedQuery[Request, Response any](read func(context.Context, Request) (Response, error), parse func(name string, parameters *query) Request) handlerFunc {
+	return chargeReads(func(writer http.ResponseWriter, request *http.Request) error {
+		parameters := parseQuery(request)
+		response, err := callRead(request.Context(), parameters, read, parse(request.PathValue("name"), parameters))
+		if err != nil {
+			return err
+		}
+		body, err := encodeJSON(response)
+		if err == nil {
+			defer budget.HoldEncodedPage(request.Context(), cap(body))()
+			writeBody(writer, http.StatusOK, "application/json", body)
+		}
+		return err
+	})
 }
 
 // serveCommand adapts a write whose request is the JSON body, which may be

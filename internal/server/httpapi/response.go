@@ -98,11 +98,16 @@ func writeResult(writer http.ResponseWriter, value any, err error) error {
 }
 
 func writeJSON(writer http.ResponseWriter, status int, value any) error {
-	body, err := json.Marshal(value)
+	body, err := encodeJSON(value)
 	if err == nil {
-		writeBody(writer, status, "application/json", append(body, '\n'))
+		writeBody(writer, status, "application/json", body)
 	}
 	return err
+}
+
+func encodeJSON(value any) ([]byte, error) {
+	body, err := json.Marshal(value)
+	return append(body, '\n'), err
 }
 
 // writeBody ignores write errors, which mean that the client is gone.
