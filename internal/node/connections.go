@@ -20,7 +20,7 @@ func selectConnectionLimit() int {
 }
 
 // selectHandshakeLimit returns the limit of unauthenticated connections of the peer port and of the link port.
-func selectHandshakeLimit() int { return limitToDescriptors(transport.DefaultMaxHandshakes, 32) }
+func selectHandshakeLimit() int { return limitToDescriptors(transport.DefaultMaxHandshakes, 16) }
 
 // limitToDescriptors lowers limit to 1/divisor of the open file limit.
 func limitToDescriptors(limit int, divisor uint64) int {

@@ -40,14 +40,14 @@ func (s streamsServer) Append(call streams.Streams_AppendServer) error {
 	case api.CodeWrongExpectedVersion:
 		return call.SendAndClose(toConflict(request.ExpectedVersion, findCurrentVersion(err)))
 	default:
-		return convertError(call, s.redirectDiskFull(call.Context(), err))
+		return convertError(call, s.redirectDiskFull(call.Context(), request.Stream, err))
 	}
 }
 
-// redirectDiskFull turns the disk_full of a follower into unavailable, after which clients select a
-// node again. A full leader hands its role over, unless no majority has space and no node would help.
-func (s streamsServer) redirectDiskFull(ctx context.Context, err error) error {
-	if api.CodeOf(err) != api.CodeDiskFull {
+// redirectDiskFull turns the disk_full of a follower for a stream of its realm into unavailable, after
+// which clients select a node again. A full leader hands its role over, unless no majority has space and no node would help.
+func (s streamsServer) redirectDiskFull(ctx context.Context, stream string, err error) error {
+	if realm, _ := api.SplitStream(stream); api.CodeOf(err) != api.CodeDiskFull || realm != string(s.names) {
 		return err
 	}
 	if node, statusErr := s.backend.BriefStatus(ctx); statusErr != nil || node.State == api.StateLeader {

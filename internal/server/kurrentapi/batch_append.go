@@ -254,7 +254,7 @@ func (b *batchCall) reserveResponse(current *batchedAppend) error {
 
 func (b *batchCall) sendResponses() {
 	for current := range b.finished {
-		current.err = b.redirectDiskFull(b.call.Context(), current.err)
+		current.err = b.redirectDiskFull(b.call.Context(), current.request.Stream, current.err)
 		// Clients select another node only if the whole call fails.
 		if failure := status.Convert(convertStatus(current.err)); failure.Code() == codes.Unavailable {
 			grpcapi.AbortCall(b.call.Context(), failure)

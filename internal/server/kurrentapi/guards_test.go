@@ -50,6 +50,7 @@ func (b fullBackend) BriefStatus(context.Context) (api.Status, error) {
 // emptyAppendCall is an append without events.
 type emptyAppendCall struct {
 	streams.Streams_AppendServer
+	stream         string
 	hasSentOptions bool
 }
 
@@ -61,14 +62,16 @@ func (c *emptyAppendCall) Recv() (*streams.AppendReq, error) {
 	}
 	c.hasSentOptions = true
 	return &streams.AppendReq{Content: &streams.AppendReq_Options_{Options: &streams.AppendReq_Options{
-		StreamIdentifier: &shared.StreamIdentifier{StreamName: []byte("sensor")}, ExpectedStreamRevision: &streams.AppendReq_Options_Any{},
+		StreamIdentifier: &shared.StreamIdentifier{StreamName: []byte(c.stream)}, ExpectedStreamRevision: &streams.AppendReq_Options_Any{},
 	}}}, nil
 }
 
 func TestFullFollowerMakesClientsSelectAnotherNode(t *testing.T) {
 	for state, expected := range map[api.NodeState]codes.Code{api.StateFollower: codes.Unavailable, api.StateLeader: codes.ResourceExhausted} {
-		err := streamsServer{backend: fullBackend{state: state}, names: "site"}.Append(&emptyAppendCall{})
+		err := streamsServer{backend: fullBackend{state: state}, names: "site"}.Append(&emptyAppendCall{stream: "sensor"})
 		require.Equal(t, expected, status.Code(err))
 		require.ErrorContains(t, err, "disk_full")
+		err = streamsServer{backend: fullBackend{state: state}, names: "site"}.Append(&emptyAppendCall{stream: "@hq/sensor"})
+		require.Equal(t, codes.ResourceExhausted, status.Code(err), "no other node helps if the owner's disks are full")
 	}
 }
