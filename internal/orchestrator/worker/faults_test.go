@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -240,9 +241,31 @@ func TestWorkerThatStopsDuringAnUploadReturnsTheRun(t *testing.T) {
 func TestLeaseThatLapsesWhileTheStoreIsAvailableUsesAnAttempt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, shortLeaseTimeout)
-	f.startStallingWorker(model.TypeRunHeartbeat, func() {})
-	f.startJob("a", "sleep 600")
-	require.Equal(t, model.ReasonLeaseExpired, f.awaitRun("a").Reason)
+	f.startWorker("w")
+	f.startJob("a", endlessTreeScript)
+	buildtest.AwaitProcessTree(t, f.directory, "a")
+	// One event replaces the scheduler's clock, which a loaded host slows down. It is too short for the scheduler to end the run.
+	tick := model.NewBatch("site", "tick")
+	tick.Add(model.ClockStream("site"), api.AnyVersion, model.TypeLeaseClockAdvanced, model.LeaseClockAdvanced{Elapsed: api.Duration(shortLeaseTimeout * 9 / 10)})
+	tickAppends := tick.Appends()
+	var hasReported atomic.Bool
+	f.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+		switch {
+		case hasReported.Load(), &appends[0] == &tickAppends[0]:
+		case buildtest.HasEventType(appends, model.TypeRunHeartbeat):
+			_, _ = f.store.Append(f.ctx, tickAppends...) // The repetitions are duplicates.
+			fallthrough
+		case buildtest.HasEventType(appends, model.TypeLeaseClockAdvanced):
+			return buildtest.RefuseAppends(appends, commit)
+		case slices.ContainsFunc(appends, func(part api.StreamAppend) bool { return len(part.Events) > 0 && part.Events[0].Seal }):
+			hasReported.Store(true)
+		}
+		return commit()
+	})
+	run := f.awaitRun("a")
+	require.Equal(t, model.ReasonLeaseExpired, run.Reason)
+	require.Contains(t, run.Message, "could not renew")
+	require.Len(t, f.readRuns(), 1)
 }
 
 func TestReplacedWorkerFinishesItsRuns(t *testing.T) {
