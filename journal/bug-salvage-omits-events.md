@@ -14,8 +14,11 @@ the committed log. A restore first takes the longest mirror, and appends those e
 them into the log itself was rejected: the file of a deposed leader would then conflict with the mirror, whose later events would be lost.
 Every stale backup is exempt from the refusal; chain hashes still verify each log.
 
-**Tests.** `TestSalvageHasAnAcknowledgedAppendWhoseCommitTheNodeDoesNotKnow`, `TestRestoreKeepsUncommittedEventsUnlessACopyContradictsThem`,
+A node without its Raft state, or without the end of a mirror, cannot supply the merged order. Its backup takes the mirrors and archives from their
+directories. Ordering them in the backup made the restore look like a full one, which accepted earlier cursors. So the restore orders them, after its own first event.
+
+**Tests.** `TestSalvageRebuildsTheMergedOrder`, `TestSalvageHasAnAcknowledgedAppendWhoseCommitTheNodeDoesNotKnow`, `TestRestoreKeepsUncommittedEventsUnlessACopyContradictsThem`,
 `TestSalvageOfACopiedDirectoryHasItsMirrors`, and `TestAMajorityOfSalvagesHasEveryAcknowledgedAppend` in the simulation.
 
-**Cost.** A salvage can restore an append that was never acknowledged. The backup file has a further section. A node that lacks part of a mirror,
-or its Raft state, still cannot write a full backup.
+**Cost.** A salvage can restore an append that was never acknowledged. The backup file has a further section. One node of a realm with placed mirrors
+still cannot write a full backup.

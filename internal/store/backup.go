@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 
 	"github.com/kolvana/realmlog/api"
@@ -30,6 +31,14 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 	if request.Stale {
 		header.Uncommitted, err = s.planSalvage(ctx, request, func(view *machine.View) (api.Position, error) {
 			err := plan(view)
+			header.IsFull = request.Realm == ""
+			// Without a leader, this node gets neither its state nor the rest of a mirror from its peers.
+			if request.Realm == "" && (view.Position() == 0 || errors.Is(err, machine.ErrMirrorBehind)) && s.consensus.Status().Leader == "" {
+				header.IsFull = false
+				header.Manifest, logs, err = view.PlanRebuiltBackup()
+			} else if view.Position() == 0 && request.Realm != s.config.Realm {
+				err = s.newNoDataError()
+			}
 			return header.Manifest.OwnMark.Position, err
 		})
 	} else {
@@ -55,9 +64,6 @@ func (s *Store) planSalvage(ctx context.Context, request api.BackupRequest, plan
 		return nil, err
 	}
 	view := s.machine.View()
-	if view.Position() == 0 && request.Realm != s.config.Realm {
-		return nil, api.Errorf(api.CodeUnavailable, "node %s has no Raft state, which lists the mirrors; `--stale --realm %s` backs up what it has of the own log", s.config.Node, s.config.Realm)
-	}
 	entries := s.consensus.ListUnappliedEntries()
 	hasUncommitted := (request.Realm == "" || request.Realm == s.config.Realm) && s.consensus.Status().Leader == "" && s.machine.View() == view
 	err = s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() error {

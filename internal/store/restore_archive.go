@@ -32,7 +32,7 @@ func newPointSource(point machine.RestorePoint) restoreSource {
 	}
 }
 
-// newExtendedSource returns point with the later events of file, which has only the own log.
+// newExtendedSource returns point with the later own events of file, which has no merged order.
 func newExtendedSource(point machine.RestorePoint, file *backup.Reader) restoreSource {
 	source := newPointSource(point)
 	addPoint := source.addEvents

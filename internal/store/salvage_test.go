@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/store/backup"
+	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
 
@@ -32,16 +34,17 @@ func salvageAfterAcknowledgement(t *testing.T, backupRealm string) ([]byte, []ap
 	leader := realm.waitForLeader()
 	leader.appendBatches("event", 7)
 	realm.waitUntilEqual()
-	// Two followers are down and a third does not sync, so the entry stays uncommitted until the disk is copied.
+	// Two followers are down and a third does not sync the entry, so the entry stays uncommitted until the disk is copied.
 	followers := slices.DeleteFunc(slices.Clone(realm.nodes), func(node *testNode) bool { return node == leader })
 	for _, node := range followers[:2] {
 		require.NoError(t, node.shutDown())
 	}
+	hasEntry := func(node *testNode) bool { return bytes.Contains(readWAL(t, node.disk), []byte("hq/orders")) }
 	released := make(chan struct{})
 	release := sync.OnceFunc(func() { close(released) })
 	defer release()
 	followers[2].disk.SetHook(func(operation vfs.Operation, path string) error {
-		if operation == vfs.OperationSync && strings.Contains(path, "/wal/") {
+		if operation == vfs.OperationSync && strings.Contains(path, "/wal/") && hasEntry(followers[2]) {
 			<-released
 		}
 		return nil
@@ -50,9 +53,7 @@ func salvageAfterAcknowledgement(t *testing.T, backupRealm string) ([]byte, []ap
 	awaitAppend := startCall(t, func() ([]api.AppendResult, error) {
 		return leader.appendWithRetries(machinetest.NewAppend("hq/orders", "last"))
 	})
-	waitUntil(t, "the survivor has the entry", func() bool {
-		return bytes.Contains(readWAL(t, survivor.disk), []byte("hq/orders"))
-	})
+	waitUntil(t, "the survivor has the entry", func() bool { return hasEntry(survivor) })
 	disk := survivor.disk.Clone()
 	release()
 	awaitAppend()
@@ -147,4 +148,52 @@ func TestRealmIsRestoredAfterItsDisksWereEmptiedWhileSomeNodesRan(t *testing.T) 
 	_, err := survivors[0].restoreBackup(data)
 	require.NoError(t, err)
 	require.True(t, emptied[0].appendEvent("hq/orders", "first").Duplicate)
+}
+
+func TestSalvageRebuildsTheMergedOrder(t *testing.T) {
+	t.Parallel()
+	for _, losesRaftState := range []bool{false, true} {
+		realm, site := startRealm(t, nil), machinetest.NewRealm(t, "site", 10)
+		survivor := realm.nodes[0]
+		mirrorOrigin(site, realm.nodes...)
+		require.NoError(t, survivor.CommitFork(t.Context(), "site", 0, "conflict", Lineage{{ID: "other"}}))
+		command, _, err := survivor.machine.View().PlanForkResolution("site", "")
+		require.NoError(t, err)
+		require.NoError(t, survivor.commit(t.Context(), command))
+		successor := machinetest.Open(t, machine.Config{Realm: "site"})
+		successor.RealmID = "other"
+		successor.AppendEvents("new", 3)
+		realm.waitUntilEqual()
+		mirrorOrigin(successor, survivor, realm.nodes[1])
+		survivor.appendEvent("hq/orders", "first")
+		expected := map[string][]api.Event{}
+		for _, name := range []string{"hq", "site", "site-fork-1"} {
+			expected[name] = machinetest.UseOriginView(survivor.replay(api.ReadEventsRequest{Realm: name}))
+		}
+		cursor := survivor.Status().Cursor
+
+		// The survivor records a watermark whose events it lacks.
+		successor.AppendEvents("unsynced", 3)
+		mirrorOrigin(successor, realm.nodes[1])
+		survivor.appendEvent("hq/orders", "second")
+		survivor.appendEvent("hq/orders", "third")
+		_, err = survivor.OwnLog().Sync()
+		require.NoError(t, errors.Join(err, survivor.shutDown()))
+		if losesRaftState {
+			require.NoError(t, survivor.disk.Remove("data/raft"))
+		}
+		realm.leaveOnlySurvivor(survivor, survivor.disk)
+
+		target := startEmptyRealm(t, nil).nodes[0]
+		_, err = target.restoreBackup(survivor.takeBackup(api.BackupRequest{Stale: true}))
+		require.NoError(t, err)
+		for name, events := range expected {
+			require.Equal(t, events, machinetest.UseOriginView(target.replay(api.ReadEventsRequest{Realm: name}))[:len(events)], name)
+		}
+		require.Len(t, target.replay(api.ReadEventsRequest{}), 5+4, "the own events and those of the current history")
+		_, err = target.readEvents(api.ReadEventsRequest{After: cursor})
+		require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
+		mirrorOrigin(successor, target)
+		require.Len(t, target.replay(api.ReadEventsRequest{}), 5+7)
+	}
 }

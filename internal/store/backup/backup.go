@@ -35,7 +35,7 @@ type Header struct {
 	Manifest machine.Manifest
 	// After is the count of events omitted from the start of the first log. It is below that log's end.
 	After api.Position
-	// IsFull is false for the backup of one log, and in format version 1, which ends before this field.
+	// IsFull is false without the realm's merged order, as in the backup of one log, and in format version 1, which ends before this field.
 	IsFull bool
 	// Uncommitted is machine.View.ListUncommittedEvents after Manifest.OwnMark. Only a salvage has any.
 	Uncommitted []api.Event

@@ -156,11 +156,11 @@ func NewUnrelatedPointError() error {
 	return api.Errorf(api.CodeFailedPrecondition, "the archive has mirrors, and this source has none and does not continue its restore point; use --from-archive, or pass --ignore-copies '*'")
 }
 
-// ContinueRestorePoint follows AddRestorePoint. The function readBlocks passes it the blocks of a longer copy of the own log.
+// ContinueRestorePoint follows AddRestorePoint. The function readBlocks passes it the blocks of a backup with a longer own log. Sites resend what its other logs add.
 func (s *Staging) ContinueRestorePoint(readBlocks func(add func(logIndex int, raw []byte, header eventlog.Header) error) error) error {
 	own, pointEnd := s.machine.own, s.ownMark
 	err := readBlocks(func(logIndex int, raw []byte, header eventlog.Header) error {
-		if header.End.Position <= pointEnd.Position {
+		if logIndex > 0 || header.End.Position <= pointEnd.Position {
 			return nil
 		}
 		if header.Previous.Position <= pointEnd.Position && !own.Contains(header.Previous) {

@@ -57,7 +57,7 @@ func (v *View) PlanForkResolution(origin, archive string) (_ []byte, _ api.ForkR
 	if history.Fork == "" {
 		return nil, api.ForkResolution{}, api.Errorf(api.CodeFailedPrecondition, "the mirror of realm %q has not forked", origin)
 	}
-	archive = cmp.Or(archive, fmt.Sprintf("%.52s-fork-%d", origin, history.Number+1))
+	archive = cmp.Or(archive, formatArchiveName(origin, history.Number))
 	if err := v.state.checkArchiveName(v.machine.realm, archive); err != nil {
 		return nil, api.ForkResolution{}, err
 	}
@@ -134,12 +134,17 @@ func (v *View) findSharedPrefix(history *History, mark event.Mark) (event.Mark, 
 	if floor > history.Base.Position {
 		return event.Mark{}, nil
 	}
-	sharedCount := sort.Search(int(min(mark.Position, archive.committed)), func(index int) bool {
+	return findSharedBoundary(log, archive.log, min(mark.Position, archive.committed), floor)
+}
+
+// findSharedBoundary returns the last append boundary up to limit at which log equals archive. They are equal up to floor.
+func findSharedBoundary(log, archive *indexedlog.Log, limit, floor api.Position) (_ event.Mark, err error) {
+	sharedCount := sort.Search(int(limit), func(index int) bool {
 		if api.Position(index) < floor {
 			return false
 		}
 		current, currentErr := log.MarkAt(api.Position(index + 1))
-		archived, archiveErr := archive.log.MarkAt(api.Position(index + 1))
+		archived, archiveErr := archive.MarkAt(api.Position(index + 1))
 		err = cmp.Or(err, currentErr, archiveErr)
 		return current != archived
 	})

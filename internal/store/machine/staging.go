@@ -152,6 +152,9 @@ func (s *Staging) Finish(id, fenceID string) (manifest Manifest, incarnation api
 		if err := s.startIncarnation(id); err != nil {
 			return err
 		}
+		if err := s.mergeUnorderedMirrors(); err != nil {
+			return err
+		}
 		for _, log := range s.logs {
 			if _, err := log.Events.Sync(); err != nil {
 				return err

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
@@ -81,4 +82,17 @@ func TestSiteWithoutAMajorityShipsItsLongestLog(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	f.uplinks[0].heal()
 	headquarters.requireReplay(time.Minute, f.mapEnds(headquarters.findCommittedEnd), headquarters.Nodes...)
+}
+
+func TestKnownIssueRestartedNodeWithoutAMajorityShipsItsLog(t *testing.T) {
+	f, site := bootstrapSite(t, *simulation.FirstSeed, 3)
+	headquarters := f.realms[0]
+	f.uplinks[0].cut()
+	site.requireAppend(0)
+	f.RunFor(5 * time.Second)
+	simulation.CutPower(site.Nodes...)
+	site.Nodes[0].Start()
+	f.uplinks[0].heal()
+	f.RunFor(time.Minute)
+	knownissue.ExpectFailure(t, headquarters.findVisibleEnd(site) == site.history.end(), "a node ships nothing until a majority has confirmed its disk")
 }

@@ -1,0 +1,55 @@
+package machine_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
+)
+
+func TestKnownIssueBareVersionOfALostEventIsRefused(t *testing.T) {
+	site := machinetest.NewRealm(t, "site", 0)
+	restored := restoreBackup(t, site, api.BackupRequest{Realm: "site"}, "restored", "")
+	lost := site.Commit(machine.EncodeAppend(machinetest.NewAppend("site/log", "lost")))[0]
+	restored.Commit(machine.EncodeAppend(machinetest.NewAppend("site/log", "other")))
+
+	next := machinetest.NewAppend("site/log", "next")
+	next[0].ExpectedVersion = lost.Results[0].LastVersion
+	isRefused := restored.View().CheckExpectedHistories(next) != nil || restored.Commit(machine.EncodeAppend(next))[0].Err != nil
+	knownissue.ExpectFailure(t, isRefused, "a version without its history matches the event that has that version after a restore")
+}
+
+func TestKnownIssueOneNodeSalvagesItsPartOfAPlacedMirror(t *testing.T) {
+	node := newPlacedRealmOf(t, machinetest.NewRealm(t, "site", 1199)).nodes["d"]
+	_, _, err := node.View().PlanRebuiltBackup()
+	knownissue.ExpectFailure(t, err == nil, "a salvage without the peers of a placed mirror has only the own log")
+}
+
+func TestKnownIssueFilteredCopyIsDeletedOnlyOnceItsOriginHasArchivedIt(t *testing.T) {
+	node := machinetest.Open(t, machine.Config{Realm: ownRealm, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{SegmentBytes: 1})})
+	node.Commit()
+	node.Commit(machine.EncodeUpstreamArchived(node.ReadMark(1)))
+	node.Mirror(newFilteredOrigin(t, 2000), 2000)
+	planner := machine.FloorPlanner{MeasureLog: func(machine.Log) int64 { return 1 << 30 }, MeasureExcess: func() int64 { return 1 << 30 }}
+	limits, err := planner.PlanFloors(node.View())
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, limits["site.0"] == 0, "a site does not know how far its uplink has archived its own log")
+}
+
+func TestKnownIssueForkBelowTheFloorOfAMirrorKeepsTheSharedPrefix(t *testing.T) {
+	node, origin := openSmallFiles(t, nil, nil), machinetest.NewRealm(t, "hq", 100)
+	restored := restoreBackup(t, origin, api.BackupRequest{Realm: "hq"}, "restored", "")
+	origin.AppendEvents("lost", 2000)
+	node.Commit()
+	node.Mirror(origin, origin.View().Position())
+	require.NoError(t, node.RaiseFloors(map[string]api.Position{"hq.0": origin.View().Position()}))
+	node.Commit(machine.EncodeFork("hq", 0, "conflict", readLineage(t, restored)))
+	_, resolution, err := node.View().PlanForkResolution("hq", "")
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, resolution.SharedPosition == 101, "no node can copy a deleted prefix, so readers of the shared events are refused")
+}
