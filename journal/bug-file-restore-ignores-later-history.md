@@ -10,6 +10,9 @@ that file. The command succeeded without 1,000 archived events, and did not ment
 **Fix.** If none does, a point of the same fleet with a later commit time refuses the file. Refusing every history that the file lacks was rejected:
 one that an operator had abandoned earlier would refuse all later backups.
 
-**Test.** `TestFileIsRefusedIfTheArchiveHasALaterHistory`.
+A tester then found near variants. The check now also compares the mirrors, applies to a restore point that replaces the file, and ignores a history that the source has replaced.
+A salvage continues the history with the most restores.
+
+**Test.** `TestRestorePointIsLaterOnlyThanAHistoryThatHasNotReplacedIt`, `TestFileIsRefusedIfTheArchiveHasALaterHistory`.
 
 **Cost.** Restoring such a file on purpose needs `--ignore-copies '*'`.

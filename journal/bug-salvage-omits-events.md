@@ -17,7 +17,10 @@ Every stale backup is exempt from the refusal; chain hashes still verify each lo
 A node without its Raft state, or without the end of a mirror, cannot supply the merged order. Its backup takes the mirrors and archives from their
 directories. Ordering them in the backup made the restore look like a full one, which accepted earlier cursors. So the restore orders them, after its own first event.
 
-**Tests.** `TestSalvageRebuildsTheMergedOrder`, `TestSalvageHasAnAcknowledgedAppendWhoseCommitTheNodeDoesNotKnow`, `TestRestoreKeepsUncommittedEventsUnlessACopyContradictsThem`,
+A tester then found two faults of this fix. A deposed leader's uncommitted events gave its file the highest position, so a salvage now shows the term of
+its last entry, which ranks first. And the new header field made every backup unreadable for the previous release, so only a salvage has it.
+
+**Tests.** `TestOnlyASalvageHasHeaderFieldsThatThePreviousReleaseRefuses`, `TestSalvageOfADeposedLeaderHasALowerTerm`, `TestSalvageRebuildsTheMergedOrder`, `TestSalvageHasAnAcknowledgedAppendWhoseCommitTheNodeDoesNotKnow`, `TestRestoreKeepsUncommittedEventsUnlessACopyContradictsThem`,
 `TestSalvageOfACopiedDirectoryHasItsMirrors`, and `TestAMajorityOfSalvagesHasEveryAcknowledgedAppend` in the simulation.
 
 **Cost.** A salvage can restore an append that was never acknowledged. The backup file has a further section. One node of a realm with placed mirrors

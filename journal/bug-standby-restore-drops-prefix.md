@@ -9,3 +9,6 @@
 - **Test.** `TestRestoreFromAStandbyHasTheEventsThatHeadquartersHadDeleted`, which fails without the fix. The tester's script passes.
 - **Cost.** A restore from a standby transfers and stores the whole log, also if the archive is intact, until retention deletes it again.
 - **Not covered.** If the archive and headquarters are both lost, the prefix that a site has deleted is gone. The tester saw that such a site then ships nothing more.
+
+A tester then found that a standby with an archive of its own still omitted the prefix. Only a realm without an uplink omits it now, because only
+realms that dial it can read its archive: `TestStandbyWithAnArchiveBacksUpWhatItsUplinkHasDeleted`.

@@ -55,10 +55,16 @@ type backupSummary struct {
 	ByteCount   int64        `json:"bytes"`
 	// DeletedPosition is the last position that the backup omits because retention has deleted it.
 	DeletedPosition api.Position `json:"deleted_position,omitempty"`
+	// Term and UncommittedCount are those of backup.Header.
+	Term             uint64 `json:"term,omitempty"`
+	UncommittedCount int    `json:"uncommitted_count,omitempty"`
 }
 
 func (s backupSummary) String() string {
 	text := fmt.Sprintf("realm %s up to position %d (%s), %d mirrors, %d bytes", s.Realm, s.Position, s.Time.Format(time.RFC3339), s.MirrorCount, s.ByteCount)
+	if s.Term > 0 {
+		text += fmt.Sprintf("; term %d, %d events not known to be committed; of several salvages, restore the highest term, and within it the highest position", s.Term, s.UncommittedCount)
+	}
 	if s.DeletedPosition > 0 {
 		text += fmt.Sprintf("; the events up to position %d are only in the archive", s.DeletedPosition)
 	}
@@ -142,7 +148,7 @@ func checkBackup(command *cobra.Command, progressVerb string, input io.Reader) (
 	return backupSummary{
 		DeletedPosition: manifest.Floors()[0].Position,
 		Realm:           manifest.Realm, Position: position, Time: commitTime,
-		MirrorCount: manifest.MirrorCount(), ByteCount: reader.byteCount,
+		MirrorCount: manifest.MirrorCount(), ByteCount: reader.byteCount, Term: header.Term, UncommittedCount: len(header.Uncommitted),
 	}, nil
 }
 

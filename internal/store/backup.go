@@ -29,7 +29,7 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 	}
 	var err error
 	if request.Stale {
-		header.Uncommitted, err = s.planSalvage(ctx, request, func(view *machine.View) (api.Position, error) {
+		err = s.planSalvage(ctx, request, &header, func(view *machine.View) error {
 			err := plan(view)
 			header.IsFull = request.Realm == ""
 			// Without a leader, this node gets neither its state nor the rest of a mirror from its peers.
@@ -39,7 +39,7 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 			} else if view.Position() == 0 && request.Realm != s.config.Realm {
 				err = s.newNoDataError()
 			}
-			return header.Manifest.OwnMark.Position, err
+			return err
 		})
 	} else {
 		err = s.readOnce(ctx, false, plan)
@@ -57,23 +57,23 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 	}))
 }
 
-// planSalvage calls plan, which returns the end of the first log, also on a damaged node: that may have the last copy of any
-// log. It returns backup.Header.Uncommitted, because a node without a leader cannot learn which of its entries were acknowledged.
-func (s *Store) planSalvage(ctx context.Context, request api.BackupRequest, plan func(*machine.View) (api.Position, error)) (uncommitted []api.Event, err error) {
+// planSalvage calls plan, which sets header.Manifest, also on a damaged node: that may have the last copy of any
+// log. It sets Uncommitted and Term, because a node without a leader cannot learn which of its entries were acknowledged.
+func (s *Store) planSalvage(ctx context.Context, request api.BackupRequest, header *backup.Header, plan func(*machine.View) error) error {
 	if err := s.waitForReplay(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	view := s.machine.View()
-	entries := s.consensus.ListUnappliedEntries()
-	hasUncommitted := (request.Realm == "" || request.Realm == s.config.Realm) && s.consensus.Status().Leader == "" && s.machine.View() == view
-	err = s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() error {
-		end, err := plan(view)
+	entries, status := s.consensus.ListUnappliedEntries(), s.consensus.Status()
+	hasUncommitted := (request.Realm == "" || request.Realm == s.config.Realm) && status.Leader == "" && s.machine.View() == view
+	return s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() error {
+		err := plan(view)
 		if err == nil && hasUncommitted {
-			uncommitted, err = view.ListUncommittedEvents(end, entries)
+			header.Term = status.LastEntryTerm
+			header.Uncommitted, err = view.ListUncommittedEvents(header.Manifest.OwnMark.Position, entries)
 		}
 		return err
 	})
-	return uncommitted, err
 }
 
 // waitForReplay waits until a restarted node has applied the committed entries of

@@ -1,9 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -73,7 +73,6 @@ func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 			later = append(later, points[index])
 		}
 	}
-	laterIndex := slices.IndexFunc(points, func(point machine.RestorePoint) bool { return point.IsLaterThan(file.Manifest) })
 	switch {
 	case err != nil:
 		return restoreSource{}, api.Errorf(api.CodeUnavailable, "cannot read the archive, which may have later events; repeat the restore, or pass --ignore-copies '*': %v", err)
@@ -81,18 +80,27 @@ func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 		point, err := machine.ChooseRestorePoint(later, api.CurrentHistory)
 		source := newPointSource(point)
 		source.Uncommitted = file.Uncommitted
-		return source, err
-	case laterIndex >= 0:
-		return restoreSource{}, api.Errorf(api.CodeFailedPrecondition, "history %[1]s in the archive has events up to %[2]s, but does not continue this source; "+
-			"use --from-archive with --history %[1]s, or pass --ignore-copies '*' to restore without them", points[laterIndex].HistoryID(), points[laterIndex].CommitTime().Format(time.RFC3339))
+		return source, cmp.Or(err, checkNoLaterPoint(points, point.Manifest))
 	case !file.IsFull && slices.ContainsFunc(points, func(point machine.RestorePoint) bool { return point.MirrorCount() > 0 }):
-		point, err := machine.ChooseRestorePoint(points, api.CurrentHistory)
-		if err != nil || point.OwnMark.Position >= file.Manifest.OwnMark.Position {
+		// The chain hashes of the file decide whether this choice is right.
+		point := machine.ChooseLatestHistory(points)
+		if point.OwnMark.Position >= file.Manifest.OwnMark.Position {
 			return restoreSource{}, machine.NewUnrelatedPointError()
 		}
-		return newExtendedSource(point, file), nil
+		source := newExtendedSource(point, file)
+		return source, checkNoLaterPoint(points, source.Manifest)
 	}
-	return newFileSource(file), nil
+	return newFileSource(file), checkNoLaterPoint(points, file.Manifest)
+}
+
+func checkNoLaterPoint(points []machine.RestorePoint, source machine.Manifest) error {
+	for _, point := range points {
+		if point.IsLaterThan(source) {
+			return api.Errorf(api.CodeFailedPrecondition, "history %[1]s in the archive has later events, but does not continue this source; "+
+				"use --from-archive with --history %[1]s, or pass --ignore-copies '*' to restore without them", point.HistoryID())
+		}
+	}
+	return nil
 }
 
 // maxVerifiedSegments of each log keep the cost of Verify independent of the size of the archive.

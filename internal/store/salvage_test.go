@@ -163,7 +163,8 @@ func TestSalvageRebuildsTheMergedOrder(t *testing.T) {
 		successor := machinetest.Open(t, machine.Config{Realm: "site"})
 		successor.RealmID = "other"
 		successor.AppendEvents("new", 3)
-		realm.waitUntilEqual()
+		_, err = realm.nodes[1].readEvents(api.ReadEventsRequest{Realm: "site-fork-1"})
+		require.NoError(t, err)
 		mirrorOrigin(successor, survivor, realm.nodes[1])
 		survivor.appendEvent("hq/orders", "first")
 		expected := map[string][]api.Event{}
@@ -174,6 +175,7 @@ func TestSalvageRebuildsTheMergedOrder(t *testing.T) {
 
 		// The survivor records a watermark whose events it lacks.
 		successor.AppendEvents("unsynced", 3)
+		realm.nodes[1].appendEvent("hq/orders", "first")
 		mirrorOrigin(successor, realm.nodes[1])
 		survivor.appendEvent("hq/orders", "second")
 		survivor.appendEvent("hq/orders", "third")
@@ -196,4 +198,22 @@ func TestSalvageRebuildsTheMergedOrder(t *testing.T) {
 		mirrorOrigin(successor, target)
 		require.Len(t, target.replay(api.ReadEventsRequest{}), 5+7)
 	}
+}
+
+func TestSalvageOfADeposedLeaderHasALowerTerm(t *testing.T) {
+	t.Parallel()
+	realm := startRealm(t, nil)
+	deposed := realm.waitForLeader()
+	deposed.appendEvent("hq/orders", "first")
+	require.NoError(t, deposed.shutDown())
+	current := realm.nodes[(slices.Index(realm.nodes, deposed)+1)%len(realm.nodes)]
+	current.appendEvent("hq/orders", "second")
+	var terms []uint64
+	for _, survivor := range []*testNode{deposed, current} {
+		realm.leaveOnlySurvivor(survivor, survivor.disk)
+		header, err := backup.Check(bytes.NewReader(survivor.takeBackup(api.BackupRequest{Stale: true})))
+		require.NoError(t, err)
+		terms = append(terms, header.Term)
+	}
+	require.Less(t, terms[0], terms[1])
 }

@@ -51,6 +51,7 @@ func (c *Core) Status() Status {
 		status.FormatVersion = c.formatVersion()
 	}
 	status.IsBootstrapping, status.AwaitsFirstLeader = c.isBootstrapping(), c.awaitsFirstLeader()
+	status.LastEntryTerm = c.log.lastEntry().Term
 	status.IsAbandoned, status.IsStalled = c.isAbandoned(), c.isStalledFollower()
 	if c.recovery.phase == phaseRegistered {
 		status.BootEpoch = c.recovery.epoch

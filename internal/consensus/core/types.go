@@ -50,6 +50,8 @@ type Status struct {
 	IsBootstrapping bool
 	// AwaitsFirstLeader is true from the bootstrap until this node knows that the realm has had a leader.
 	AwaitsFirstLeader bool
+	// LastEntryTerm is the term of the last entry in this node's log.
+	LastEntryTerm uint64
 	// IsAbandoned is true if no member has an entry of the realm. Emptying this node's directory then loses nothing, and allows a new bootstrap.
 	IsAbandoned bool
 	// IsStalled is true while the realm commits without this node, whose WAL write does not end.

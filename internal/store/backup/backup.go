@@ -39,6 +39,8 @@ type Header struct {
 	IsFull bool
 	// Uncommitted is machine.View.ListUncommittedEvents after Manifest.OwnMark. Only a salvage has any.
 	Uncommitted []api.Event
+	// Term is that of the last Raft entry in a salvage, and otherwise 0. Raft logs are ordered by it first, and only then by length.
+	Term uint64
 }
 
 // listStarts returns what precedes the blocks of each log. The first hash is unknown if After exceeds that floor.
@@ -56,7 +58,11 @@ type ExportFunc func(logIndex int, buffer []byte, positions eventlog.Range) ([]b
 // Write writes the backup that header describes.
 func Write(output io.Writer, header Header, export ExportFunc) error {
 	payload := bincodec.AppendBytes(binary.AppendUvarint(nil, uint64(header.After)), header.Manifest.Encode())
-	payload = binary.AppendUvarint(bincodec.AppendBool(payload, header.IsFull), uint64(len(header.Uncommitted)))
+	payload = bincodec.AppendBool(payload, header.IsFull)
+	// A node of format.V1 refuses these fields.
+	if header.Term > 0 || len(header.Uncommitted) > 0 {
+		payload = binary.AppendUvarint(binary.AppendUvarint(payload, uint64(len(header.Uncommitted))), header.Term)
+	}
 	buffer := appendFrame([]byte(magic), payload)
 	_, err := output.Write(buffer)
 	if err == nil {
@@ -123,7 +129,7 @@ func (r *Reader) readHeader() error {
 	r.IsFull = reader.Len() > 0 && reader.Bool()
 	var uncommittedCount uint64
 	if reader.Len() > 0 {
-		uncommittedCount = reader.Uvarint()
+		uncommittedCount, r.Term = reader.Uvarint(), reader.Uvarint()
 	}
 	if r.After >= r.Manifest.OwnMark.Position {
 		reader.Fail()

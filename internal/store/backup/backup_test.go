@@ -60,3 +60,11 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyASalvageHasHeaderFieldsThatThePreviousReleaseRefuses(t *testing.T) {
+	data := buildBackup(t)
+	header, err := Check(bytes.NewReader(data))
+	require.NoError(t, err)
+	payload := bincodec.AppendBool(bincodec.AppendBytes([]byte{0}, header.Manifest.Encode()), true)
+	require.True(t, bytes.HasPrefix(data, appendFrame([]byte(magic), payload)))
+}

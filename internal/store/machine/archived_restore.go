@@ -48,10 +48,24 @@ func (p RestorePoint) continues(earlier RestorePoint) bool {
 	return hasMark
 }
 
-// IsLaterThan reports whether p has own events with later commit times than backup, unless it is known to be of another fleet.
-func (p RestorePoint) IsLaterThan(backup Manifest) bool {
-	lineage := backup.state.archive.findLog(backup.Realm).Lineage
-	return p.CommitTime().After(backup.CommitTime()) && (len(lineage) == 0 || p.lineage().Contains(lineage[0].HistoryID()))
+// IsLaterThan reports whether p has later own events than source, or more events of one of its mirrors. It is
+// false if p is known to be of another fleet, or of a history that source has itself replaced.
+func (p RestorePoint) IsLaterThan(source Manifest) bool {
+	lineage := source.state.archive.findLog(source.Realm).Lineage
+	if len(lineage) > 0 && (!p.lineage().Contains(lineage[0].HistoryID()) || lineage.Contains(p.HistoryID())) {
+		return false
+	}
+	return p.CommitTime().After(source.CommitTime()) || slices.ContainsFunc(source.state.histories, func(mirrored History) bool {
+		index := p.state.findLogName(mirrored.LogName())
+		return index >= 0 && p.state.histories[index].Watermark.Position > mirrored.Watermark.Position
+	})
+}
+
+// ChooseLatestHistory returns the point with the most restores in its lineage, and among those with the latest event.
+func ChooseLatestHistory(points []RestorePoint) RestorePoint {
+	return slices.MaxFunc(points, func(a, b RestorePoint) int {
+		return cmp.Or(cmp.Compare(len(a.lineage()), len(b.lineage())), a.CommitTime().Compare(b.CommitTime()))
+	})
 }
 
 // ChooseRestorePoint returns the point of history or, for api.CurrentHistory, the only one that no other continues.

@@ -47,13 +47,7 @@ func (r *archivedRealm) mirrorAndDelete(eventCount int) (events []api.Event, man
 		r.Mirror(r.site, r.ReadablePosition("site")+1)
 	}
 	events = r.Replay(api.ReadEventsRequest{})
-	history, err := r.View().ReadOwnHistory()
-	require.NoError(r.t, err)
-	command, err := r.View().UploadToArchive(r.t.Context(), archive.NewWriter(archive.WriterConfig{
-		Reader: archive.NewReader(r.t.Context(), archive.ReaderConfig{Store: r.objects}), Realm: "hq", History: history, SegmentBytes: 1, Concurrency: 1,
-		RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: func(context.Context, int) error { return nil },
-	}), 0)
-	require.NoError(r.t, err)
+	command := r.uploadView()
 	for found := true; found; {
 		r.Commit(command)
 		var release machine.Release
@@ -167,4 +161,50 @@ func TestNothingIsArchivedToAStoreThatLacksTheArchive(t *testing.T) {
 	require.NoError(t, store.Create(t.Context(), "new-archive", nil))
 	require.Error(t, mirrorAndUpload(1))
 	require.NoError(t, mirrorAndUpload(600))
+}
+
+func TestRestorePointIsLaterOnlyThanAHistoryThatHasNotReplacedIt(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.mirrorAndDelete(1200)
+	r.Node = restoreBackup(t, r.Node, api.BackupRequest{}, "restored", "")
+	r.Mirror(r.site, 2000)
+	history, err := r.View().ReadOwnHistory()
+	require.NoError(t, err)
+	reader := archive.NewReader(t.Context(), archive.ReaderConfig{Store: r.objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{})})
+	r.uploadView()
+	points, err := machine.ListRestorePoints(reader, "hq")
+	require.NoError(t, err)
+	require.Len(t, points, 2)
+
+	// The second history has no own event with a later time.
+	latest := machine.ChooseLatestHistory(points)
+	require.Equal(t, history, latest.HistoryID())
+	for _, point := range points {
+		require.Equal(t, point.HistoryID() != history, latest.IsLaterThan(point.Manifest))
+		require.False(t, point.IsLaterThan(latest.Manifest))
+	}
+}
+
+func TestStandbyWithAnArchiveBacksUpWhatItsUplinkHasDeleted(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.site = openSmallFiles(t, nil, nil)
+	r.site.AppendEvents("event", 2000)
+	require.NoError(t, r.site.RaiseFloor(r.site.View().Position()))
+	r.Mirror(r.site, r.site.View().Position())
+	r.Commit(r.uploadView())
+	manifest, _, err := r.View().PlanBackup(api.BackupRequest{Realm: "site"})
+	require.NoError(t, err)
+	require.Zero(t, manifest.Floor().Position)
+}
+
+// uploadView returns the command that records a new restore point.
+func (r *archivedRealm) uploadView() []byte {
+	history, err := r.View().ReadOwnHistory()
+	require.NoError(r.t, err)
+	command, err := r.View().UploadToArchive(r.t.Context(), archive.NewWriter(archive.WriterConfig{
+		Reader: archive.NewReader(r.t.Context(), archive.ReaderConfig{Store: r.objects}), Realm: "hq", History: history, SegmentBytes: 1, Concurrency: 1,
+		RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: func(context.Context, int) error { return nil },
+	}), 0)
+	require.NoError(r.t, err)
+	return command
 }

@@ -198,7 +198,9 @@ func (v *View) planLogBackup(name string, isStale bool) (Manifest, []*eventlog.L
 	last, err := readEvent(found.log, mark.Position)
 	manifest, checkpointErr := NewManifest(found.realm, mark, last.Time).withLatestCheckpoint(found.log)
 	deleted, logName := eventlog.Range{First: 1, Last: manifest.Floor().Position}, Origin{Realm: found.realm, Number: found.number}.LogName()
-	if name != v.machine.realm && v.ArchivedLog(logName).Mark.Position < deleted.Last && found.log.EventLog().IsLocal(deleted) {
+	// Only a realm that dials this one reads its deleted events from this realm's archive.
+	isReadable := v.machine.config.HasNoUplink && v.ArchivedLog(logName).Mark.Position >= deleted.Last
+	if name != v.machine.realm && !isReadable && found.log.EventLog().IsLocal(deleted) {
 		// This realm cannot tell that the origin's archive still exists, so the mirror may be the last copy of the deleted prefix.
 		manifest.state.deleted = checkpoint.Root{}
 	}
