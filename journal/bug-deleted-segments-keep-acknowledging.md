@@ -12,5 +12,6 @@
   the file again. The check reads the first 64 bytes, which a truncation leaves as zeros (`TestCheckFilesReportsATruncatedSegment...`).
 - **Tests.** `TestCheckFilesReportsADeletedSegmentThatAnAppendHasCreatedAgain`, `TestCheckFilesAcceptsTheLogsOwnChanges`, and in the fault suite
   `TestNodeEndsOnceItsSegmentsAreDeletedAndRecoversFromItsPeers`. The tester's script passes.
+- **Failure.** `TestVerifyRepairsDamageAndFailsWhenNoPeerCan` then failed, because its helper flipped a bit by replacing the whole file. The helper now writes in place.
 - **Cost.** Four `statx` calls and four small reads per second. A single node whose segment is deleted now exits and repairs after its restart.
 - **Limit.** Appends of the second before the check are acknowledged; the WAL has them. A partial truncation or the loss of another segment is found by a read or the scrub.

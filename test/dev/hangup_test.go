@@ -1,6 +1,8 @@
 package dev_test
 
 import (
+	"os"
+	"os/signal"
 	"syscall"
 	"testing"
 
@@ -9,6 +11,10 @@ import (
 
 func TestDevShutsDownWhenItsTerminalCloses(t *testing.T) {
 	t.Parallel()
+	// Under nohup, the command would inherit that SIGHUP is ignored. A handled signal gets its default action in a child.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
 	dev := startDev(t, createDirectory(t), "--sites=0", "--hq-nodes=1", "--workers=0")
 	dev.waitForReady()
 	dev.SendSignal(syscall.SIGHUP)

@@ -3,6 +3,7 @@ package eventlogtest
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -103,12 +104,14 @@ func ListFiles(t require.TestingT, fs vfs.FS, suffix string) (paths []string) {
 	return paths
 }
 
-// FlipBit inverts one bit of the byte at offset in the file at path.
+// FlipBit inverts one bit of the byte at offset in the file at path. Like a faulty disk, it keeps the file's inode.
 func FlipBit(t require.TestingT, fs vfs.FS, path string, offset int) {
 	data, err := vfs.ReadFile(fs, path)
 	require.NoError(t, err)
-	data[offset] ^= 0x10
-	require.NoError(t, vfs.WriteFileAtomic(fs, path, data))
+	file, err := fs.Open(path)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{data[offset] ^ 0x10}, int64(offset))
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 }
 
 // FindDamage scrubs all of log and returns its damaged ranges.
