@@ -1,6 +1,7 @@
 # Journal
 
 One file per design decision: the problem, the options with their numbers, and what failed.
+Each `bug-*.md` describes one bug: who found it, its cause, its fix, its test and its cost. [promises](promises.md) lists what the testers check.
 
 ## Goals and measurements
 
