@@ -16,8 +16,13 @@ const (
 	viewTimeout = 2 * plan.ReportTimeout
 )
 
-// CheckDisconnected returns nil only if no node has a link to realm, nor had one within reconnectTimeout. A missing report proves nothing.
-func (s *Shipper) CheckDisconnected(ctx context.Context, realm string) error {
+// CheckDisconnected returns nil only if no node has a link to the realm of request, nor gets one within reconnectTimeout,
+// for which a dry run does not wait. A missing report proves nothing.
+func (s *Shipper) CheckDisconnected(ctx context.Context, request api.FenceRequest) error {
+	realm, observationTime := request.Realm, reconnectTimeout
+	if request.DryRun {
+		observationTime = 0
+	}
 	if err := s.store.Consensus().ReadBarrier(ctx); err != nil {
 		return err
 	}
@@ -33,7 +38,7 @@ func (s *Shipper) CheckDisconnected(ctx context.Context, realm string) error {
 		defer cancel()
 		return s.viewChanged.WaitUntil(ctx, condition) == nil
 	}
-	if waitUntil(reconnectTimeout-s.measureLinkSilence(realm), isConnected) || waitUntil(viewTimeout, s.knowsAllLinks) && isConnected() {
+	if waitUntil(observationTime, isConnected) || waitUntil(viewTimeout, s.knowsAllLinks) && isConnected() {
 		return api.Errorf(api.CodeFailedPrecondition,
 			"realm %q is connected, so it is still running; a fence would refuse all its further events. Stop its nodes first", realm)
 	}
@@ -41,17 +46,6 @@ func (s *Shipper) CheckDisconnected(ctx context.Context, realm string) error {
 		return api.Errorf(api.CodeUnavailable, "node %s does not hear from every running member, so realm %q may be connected; repeat the request on another node", s.config.Node, realm)
 	}
 	return nil
-}
-
-// measureLinkSilence returns the time since the last contact over a link to realm, or 0 if none is known.
-func (s *Shipper) measureLinkSilence(realm string) time.Duration {
-	now := s.readRealmClock()
-	s.status.mutex.Lock()
-	defer s.status.mutex.Unlock()
-	if contact, found := s.status.links[realm]; found {
-		return max(0, now.Sub(contact.Time))
-	}
-	return 0
 }
 
 func (s *Shipper) knowsAllLinks() bool {

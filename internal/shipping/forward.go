@@ -21,6 +21,8 @@ const (
 	// Failed links end an append much sooner than this timeout, which grows with its size.
 	forwardTimeout           = 30 * time.Second
 	minForwardBytesPerSecond = 16 << 10
+	// replacementTimeout is how long the report of a link may follow the end of the one that it replaces.
+	replacementTimeout = 200 * time.Millisecond
 )
 
 // forwardResponse is the JSON answer to a plan.ForwardRequest.
@@ -96,12 +98,35 @@ func (f *forwarder) routeThroughRealm(ctx context.Context, request plan.ForwardR
 			return f.sendRequest(ctx, peer, request)
 		}
 	}
-	return f.routeRequest(ctx, request)
+	return f.routeRequest(ctx, view, request)
 }
 
-// routeRequest tries the routes to the owner until one does not refuse for lack of a route.
-func (f *forwarder) routeRequest(ctx context.Context, request plan.ForwardRequest) forwardResponse {
-	owner, view := request.Owner(), f.view.Load()
+// routeRequest is tryRoutes, which it repeats if the link to the owner in view was replaced before the request was sent.
+// After a heal several nodes dial at once, and all links but one close.
+func (f *forwarder) routeRequest(ctx context.Context, view *plan.View, request plan.ForwardRequest) forwardResponse {
+	response := f.tryRoutes(ctx, view, request)
+	if response.Error == nil || response.Error.Code != api.CodeOwnerUnreachable {
+		return response
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, replacementTimeout)
+	defer cancel()
+	for response.Error != nil && response.Error.Code == api.CodeOwnerUnreachable {
+		closed, found := view.FindForwardLink(request.Owner())
+		if !found || f.viewChanged.WaitUntil(waitCtx, func() bool {
+			view = f.view.Load()
+			next, found := view.FindForwardLink(request.Owner())
+			return found && next.LinkID != closed.LinkID
+		}) != nil {
+			break
+		}
+		response = f.tryRoutes(ctx, view, request)
+	}
+	return response
+}
+
+// tryRoutes tries the routes to the owner until one does not refuse for lack of a route.
+func (f *forwarder) tryRoutes(ctx context.Context, view *plan.View, request plan.ForwardRequest) forwardResponse {
+	owner := request.Owner()
 	routes, complete := view.ChooseRoutes(&f.policy, &request)
 	var refusals plan.Refusals
 	for _, route := range routes {
@@ -170,7 +195,7 @@ func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.F
 func (f *forwarder) servePeer(ctx context.Context, stream *mux.Stream) {
 	f.serveStream(ctx, f.config.Realm, stream, func(ctx context.Context, request plan.ForwardRequest) forwardResponse {
 		if request.Link == (plan.LinkID{}) {
-			return f.routeRequest(ctx, request)
+			return f.routeRequest(ctx, f.view.Load(), request)
 		}
 		return f.sendRequest(ctx, f.config.Node, request)
 	})

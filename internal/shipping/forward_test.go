@@ -10,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/budget"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
 )
 
 func TestStalledOwnersDoNotBlockForwardingToOthers(t *testing.T) {
@@ -74,4 +75,15 @@ func TestForwardingBeyondItsMemoryLimitIsRefused(t *testing.T) {
 	waitUntil(t, func() bool { return admittedCount.Load()+refusedCount.Load() == appendCount })
 	require.Positive(t, admittedCount.Load())
 	require.LessOrEqual(t, admittedCount.Load()*api.MaxEventBytes, int64(budget.MaxForwardBytes/2), "one owner may use half of the budget")
+}
+
+func TestAppendTakesTheLinkThatHasReplacedTheOneInItsView(t *testing.T) {
+	t.Parallel()
+	hq := startRealm(t, Config{Realm: "hq"}, nil)
+	site := startRealm(t, Config{Realm: "site", Uplinks: []Uplink{hq.makeUplink()}}, nil)
+	site.waitForMirror(hq)
+	earlier := *site.view.Load().Local
+	earlier.Links = []plan.LinkReport{{LinkID: plan.LinkID{Realm: "hq", Dialed: true, Serial: 1}, Open: true}}
+	response := site.forwarder.routeRequest(t.Context(), plan.NewView(&earlier, nil), plan.ForwardRequest{Appends: makeAppend("hq/inbox", 1, 1)})
+	require.Nil(t, response.Error)
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,7 +27,14 @@ func TestBothRealmsReportAFenceOfARunningSite(t *testing.T) {
 	local.WaitForMirror("hq", "site-01")
 	local.Cut("site-01")
 	local.waitUntilSiteIsDisconnected()
+	// A fence waits for a reconnection however old the last contact is.
+	local.waitForEachNode("hq", func(status api.Status) bool {
+		contact := fleet.FindLinkStatus(status, "site-01").LastContact
+		return contact == nil || time.Since(*contact) > 2*time.Second
+	})
+	start := time.Now()
 	requireAnswer(t, local.NewClient("hq").FenceMirror, api.FenceRequest{Realm: "site-01"})
+	require.GreaterOrEqual(t, time.Since(start), 4*time.Second)
 	local.Heal("site-01")
 	local.WaitForStatus("site-01-1", isRejectedBy("hq"))
 	local.waitForEachNode("hq", func(status api.Status) bool {

@@ -25,7 +25,7 @@ func (m maintenance) Restore(ctx context.Context, request api.RestoreRequest, in
 
 // FenceMirror refuses to cut off a realm that is evidently still running.
 func (m maintenance) FenceMirror(ctx context.Context, request api.FenceRequest) (api.Incarnation, error) {
-	if err := m.shipper.CheckDisconnected(ctx, request.Realm); err != nil {
+	if err := m.shipper.CheckDisconnected(ctx, request); err != nil {
 		return api.Incarnation{}, err
 	}
 	return m.Store.FenceMirror(ctx, request)

@@ -55,7 +55,7 @@ func (f *ForwardRequest) Validate() error {
 // false if such an uplink is down.
 func (v *View) ChooseRoutes(policy *Policy, request *ForwardRequest) (routes []CarriedLink, complete bool) {
 	owner := request.Owner()
-	if link, found := v.findForwardLink(owner); found {
+	if link, found := v.FindForwardLink(owner); found {
 		routes = append(routes, link)
 	}
 	complete = true
@@ -63,7 +63,7 @@ func (v *View) ChooseRoutes(policy *Policy, request *ForwardRequest) (routes []C
 		if uplink.Realm == owner || slices.Contains(request.Path, uplink.Realm) {
 			continue
 		}
-		if link, found := v.findForwardLink(uplink.Realm); found {
+		if link, found := v.FindForwardLink(uplink.Realm); found {
 			routes = append(routes, link)
 		} else {
 			complete = false
@@ -90,7 +90,8 @@ func (v *View) FindBetterConnectedPeer() (peer string) {
 	return peer
 }
 
-func (v *View) findForwardLink(realm string) (best CarriedLink, found bool) {
+// FindForwardLink returns the preferred link over which realm accepts appends.
+func (v *View) FindForwardLink(realm string) (best CarriedLink, found bool) {
 	for link := range v.Links() {
 		if link.Realm == realm && link.isVerified() && !link.Degraded && (!found || cmp.Or(compareBools(best.Suspect, link.Suspect), compareLinks(link, best)) > 0) {
 			best, found = link, true
