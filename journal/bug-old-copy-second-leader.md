@@ -25,3 +25,4 @@ And a copy from before a promotion did not wait for the learner (`TestCopyFromBe
 **Simulation.** Both random consensus tests passed 600 new seeds after this change, 300 after the [changes to elections](bug-restart-loop-blocks-election.md),
 1,300 after the [vote floor of a corrupt WAL](bug-one-wal-sector-on-three-nodes.md), and 600 after its correction. The whole-system tests of random
 faults and of power loss then passed 40 new seeds each. A wider run of those ended at the 10 minute limit of `go test`, without a result.
+After the last correction, the consensus tests passed 700 more seeds; an earlier run of 1,000 from the same first seed was stopped at its time limit.
