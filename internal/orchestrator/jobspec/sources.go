@@ -39,6 +39,8 @@ type Source struct {
 	location               *time.Location
 	// scheduledJob is set if pathTemplate is that of its schedule.
 	scheduledJob *Spec
+	// timeVariable is set if the schedule has constants for its unit, as in "%Y-%m-%dT{06..18}". timeTemplate is its format.
+	timeVariable, timeTemplate string
 }
 
 func (v *validator) compileSources(spec *Spec) {
@@ -89,6 +91,7 @@ func (s *Source) compilePathTemplate(spec *Spec) error {
 		s.pathTemplate = spec.Partition
 	case spec.Ticks != nil:
 		s.pathTemplate, s.scheduledJob = spec.Schedule.Partition, spec
+		s.compileTimeVariable(spec.Pattern)
 	case len(unbound) == 1 && timeTemplates[unbound[0]] != "" && !slices.ContainsFunc(s.variables, func(name string) bool { return timeTemplates[name] != "" }):
 		s.pathTemplate = strings.Replace(spec.Partition, "{"+unbound[0]+"}", timeTemplates[unbound[0]], 1)
 	default:
@@ -105,6 +108,22 @@ func (s *Source) compilePathTemplate(spec *Spec) error {
 		}
 	}
 	return err
+}
+
+// compileTimeVariable sets timeVariable if pattern has one variable with a unit, and neither the stream nor pathTemplate determines it.
+func (s *Source) compileTimeVariable(pattern *partition.Pattern) {
+	names := slices.DeleteFunc(slices.Clone(pattern.Variables()), func(name string) bool { return timeTemplates[name] == "" })
+	if len(names) != 1 || slices.Contains(s.variables, names[0]) {
+		return
+	}
+	template := timeTemplates[names[0]]
+	if unitVerb := template[strings.LastIndex(template, "%"):]; strings.Contains(s.pathTemplate, unitVerb) {
+		return
+	}
+	s.timeVariable, s.timeTemplate = names[0], template
+	if strings.Contains(s.pathTemplate, partition.OffsetVerb) {
+		s.timeTemplate += partition.OffsetVerb
+	}
 }
 
 // LiteralPrefix returns StreamPrefix up to its first variable.
@@ -164,8 +183,7 @@ func (s *Source) ExpandPartitions(realm string, values map[string]string, eventT
 	if err != nil {
 		return nil, err
 	}
-	formatter := Ticks{definition: api.Schedule{Partition: template, TimeZone: s.timeZone}, location: s.location}
-	paths := []string{formatter.formatPath(eventTime)}
+	paths := []string{s.formatTemplate(template, eventTime)}
 	if s.scheduledJob != nil {
 		paths = s.scheduledJob.Ticks.listPeriodPaths(eventTime)
 	}
@@ -178,17 +196,27 @@ func (s *Source) ExpandPartitions(realm string, values map[string]string, eventT
 			names = append(names, s.replaceValues(name, values))
 		}
 	}
+	if s.timeVariable != "" {
+		timeValues := map[string]string{s.timeVariable: s.formatTemplate(s.timeTemplate, eventTime)}
+		for _, name := range slices.Clone(names) {
+			names = append(names, s.replaceValues(name, timeValues))
+		}
+	}
 	slices.Sort(names)
 	return slices.Compact(names), nil
 }
 
 // FormatTime returns a text that is equal for the times that select the same partitions.
 func (s *Source) FormatTime(eventTime time.Time) string {
-	formatter := Ticks{definition: api.Schedule{Partition: s.pathTemplate, TimeZone: s.timeZone}, location: s.location}
+	return s.formatTemplate(s.pathTemplate, eventTime) + s.formatTemplate(s.timeTemplate, eventTime)
+}
+
+func (s *Source) formatTemplate(template string, eventTime time.Time) string {
+	formatter := Ticks{definition: api.Schedule{Partition: template, TimeZone: s.timeZone}, location: s.location}
 	return formatter.formatPath(eventTime)
 }
 
-// replaceValues gives a partition that the schedule has named the values of a stream.
+// replaceValues substitutes values for those of a partition that the schedule has named.
 func (s *Source) replaceValues(name string, values map[string]string) string {
 	if s.scheduledJob == nil || len(values) == 0 {
 		return name

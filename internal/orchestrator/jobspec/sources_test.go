@@ -127,3 +127,21 @@ func TestEventBetweenTwoTicksSelectsThePartitionOfItsPeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestEventSelectsItsOwnHourIfTheScheduleHasConstantHours(t *testing.T) {
+	for _, test := range []struct{ prefix, hours, expected string }{
+		{"meter/{meter}/", "{06..18}", "21"},
+		{"meter/{meter}/", "06", "21"},
+		{"meter/{meter}/", "{06..18}%z", "21+0000"},
+		{"meter/", "{06..18}", "21"},
+	} {
+		spec, err := compileJSON(t, `"partition": "rollup/{meter}/{hour}", "sources": [{"stream_prefix": "`+test.prefix+`", "time_field": "at"}],
+			"schedule": {"cron": "0 19 * * *", "time_zone": "Europe/London", "partition": "rollup/{north,south}/%Y-%m-%dT`+test.hours+`"}`)
+		require.NoError(t, err)
+		source, eventTime := spec.Sources[0], time.Date(2027, 1, 5, 21, 30, 0, 0, time.UTC)
+		names, err := source.ExpandPartitions("site", source.MatchStream("meter/north/power")[0], eventTime)
+		require.NoError(t, err)
+		require.Contains(t, names, "site/rollup/north/2027-01-05T"+test.expected, test)
+		require.NotEqual(t, source.FormatTime(eventTime), source.FormatTime(eventTime.Add(time.Hour)), test)
+	}
+}
