@@ -102,7 +102,9 @@ func (s *State) endRun(run *Run, outcome RunOutcome, endedAt time.Time) {
 	s.addLoad(run, -1)
 	target := s.Targets[run.Partition]
 	target.Run, target.LastRunEnd = nil, s.Position
-	target.DiscoveredInputs = mergeNames(target.DiscoveredInputs, outcome.Missing)
+	if job, _ := s.activeJobs.FindJob(run.Partition); job != nil && job.HasDefinition(run.Job) {
+		target.DiscoveredInputs = mergeNames(target.DiscoveredInputs, outcome.Missing)
+	}
 	target.HasTaintedRun = target.HasTaintedRun || outcome.Reason == ReasonTainted
 	if outcome.State == api.RunSucceeded {
 		s.recordSuccess(target, run)

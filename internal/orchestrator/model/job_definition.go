@@ -83,3 +83,8 @@ func (r Reader) ReadLastDefinition(realm, name string) (api.JobInfo, error) {
 	defined, _, last, err := findLatest[JobDefined](r, KindJob.Stream(realm, name), api.StreamEnd, IsJobDefinition)
 	return NewJobInfo(defined, realm, last.Version), err
 }
+
+// HasDefinition reports whether info names the same version of the same job as j.
+func (j *Job) HasDefinition(info api.JobInfo) bool {
+	return j.Info.Realm == info.Realm && j.Info.Name == info.Name && j.Info.Version == info.Version
+}

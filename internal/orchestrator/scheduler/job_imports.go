@@ -132,9 +132,13 @@ func (s *Scheduler) checkCodeArrival(job *api.JobInfo) error {
 }
 
 // setTopology clears comparedCatalogs when the format version changes, so that jobs that needed the new version are imported.
+// A change of the mirrored or retired realms changes the inputs that a realm pattern matches, so every partition is resolved again.
 func (s *Scheduler) setTopology(topology model.Topology) {
 	if topology.FormatVersion != s.topology.FormatVersion {
 		clear(s.comparedCatalogs)
+	}
+	if !maps.EqualFunc(topology.Statuses, s.topology.Statuses, func(current, previous api.MirrorStatus) bool { return current.Retired == previous.Retired }) {
+		s.hasJobChange = true
 	}
 	s.topology = topology
 }

@@ -162,7 +162,7 @@ func (t *taintStep) selectDiscoveredInputs(name string, record *model.PartitionR
 	}
 	t.readCount++
 	run, err := t.reader.ReadScheduledRun(t.state.Realm, record.RunID)
-	if run.Job.Realm != job.Info.Realm || run.Job.Name != job.Info.Name || run.Job.Version != job.Info.Version {
+	if !job.HasDefinition(run.Job) {
 		return nil, err
 	}
 	return record.DiscoveredInputs, nil
