@@ -5,8 +5,11 @@ The tester's script steps the clocks, which the realm clock now holds, but realm
 
 **Cause.** The owner added the TTL to the requester's commit time and compared that with its own clock.
 
-**Fix.** The owner counts the TTL from the import. The requester sends `WantDeadlinePassed` when it ends on its own clock, so a want that is delivered late still expires without a run.
+**A first fix** counted the whole TTL from the import, and relied on a message of the requester. An independent model tester showed that expired wants then ran
+if the requester had been down, or was a relayed realm of the previous release.
 
-**Test.** `TestTTLOfAWantForAnotherRealmCountsOnTheRequestersClock`, with the owner ahead and behind.
+**Fix.** The owner again takes the age from the commit time, but at most from its last contact before the want. The requester also sends `WantDeadlinePassed`, for an owner whose clock is behind.
 
-**Cost.** One event type and message of format version 2. If the link is cut after the delivery, the want expires later by the time that the delivery took.
+**Tests.** `TestTTLOfAWantForAnotherRealmCountsOnTheRequestersClock` and `TestWantExpiresWithoutADeadlineMessageIfItsRealmIsDown`.
+
+**Cost.** One event type and message of format version 2. After a cut or a change of leader, an owner whose clock is ahead can still expire a want early, by at most that difference.

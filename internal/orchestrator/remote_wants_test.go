@@ -13,6 +13,70 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
+// linkRealmsWithContact is linkRealms with the positions and contact times of mirrors.
+func linkRealmsWithContact(first, second *testRealm) (isUp *atomic.Bool) {
+	isUp = new(atomic.Bool)
+	isUp.Store(true)
+	for local, origin := range map[*testRealm]*testRealm{first: second, second: first} {
+		local.store.AddMirror(origin.store.Realm, true)
+		local.mirrorWithContact(origin, isUp)
+	}
+	advanceTime(time.Second)
+	return isUp
+}
+
+func TestWantExpiresWithoutADeadlineMessageIfItsRealmIsDown(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		hq.applyJobs(newJob("a"))
+		advanceTime(time.Second)
+		fleet.isShipping.Store(false)
+		site.stopNode()
+		id := call(t, site.CreateWant, api.CreateWantRequest{Partition: "hq/a", TTL: api.Duration(time.Minute)}).ID
+		advanceTime(2 * time.Minute)
+		fleet.isShipping.Store(true)
+		advanceTime(time.Minute)
+		site.startNode()
+		site.awaitWant(id, api.WantExpired)
+		require.Empty(t, hq.readRuns())
+	})
+}
+
+func TestWantThatAwaitsItsBacklogDelaysNoLaterTaint(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		prefix := buildtest.NewStore(t, "hq", time.Now)
+		site.applyJobs(newJob("a/{n}"))
+		site.build("site/a/1")
+		fleet.isShipping.Store(false)
+		hq.createWant("site/a/2")
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "site/a/1"})
+		prefix.Restore(t, hq.store.CreateBackup())
+		for range 10 {
+			hq.appendReading("backlog", "{}")
+		}
+		advanceTime(time.Second)
+		site.store.UpdateMirror(t, prefix)
+		advanceTime(time.Minute)
+		site.requireRunCount("site/a/1", 2)
+		site.requireRunCount("site/a/2", 0)
+		fleet.isShipping.Store(true)
+	})
+}
+
+func TestCanceledWantGetsNoRunBehindPagesOfInvalidations(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
+		site.applyJobs(newJob("a"))
+		isLinkUp.Store(false)
+		id := hq.createWant("site/a")
+		for range 1100 {
+			hq.appendJSON("scheduler/invalidations", model.TypeInstancesTainted, "{}")
+		}
+		call(t, hq.CancelWant, api.CancelRequest{ID: id})
+		isLinkUp.Store(true)
+		hq.awaitWant(id, api.WantCanceled)
+		require.Empty(t, site.readRuns())
+	})
+}
+
 func TestTTLOfAWantForAnotherRealmCountsOnTheRequestersClock(t *testing.T) {
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 		t.Run(offset.String(), func(t *testing.T) {
@@ -23,7 +87,7 @@ func TestTTLOfAWantForAnotherRealmCountsOnTheRequestersClock(t *testing.T) {
 				site.settings.Store = site.store
 				site.startNode()
 				hq := startRealm(t, "hq")
-				isLinkUp := linkRealms(hq, site)
+				isLinkUp := linkRealmsWithContact(hq, site)
 				site.applyJobs(newJob("a/{n}"))
 				site.startWorker("w", 1)
 				createWant := func(name string) string {

@@ -51,6 +51,7 @@ func TestRestoredRealmWaitsForTheRealmsThatItMirrored(t *testing.T) {
 		site.mirrorRealm(hq, true, nil)
 		hq.store.AddMirror("site", true)
 		stopMirror := hq.mirrorWithContact(site, nil)
+		advanceTime(time.Second) // The scheduler sees the new mirror at its next poll.
 		id := hq.createWant("hq/report")
 		advanceTime(time.Minute)
 

@@ -142,7 +142,7 @@ type WantCreated struct {
 	Partition string `json:"partition"`
 	Source    string `json:"source"`
 	Priority  int    `json:"priority,omitempty"`
-	// TTL counts from the commit time. A want that is imported at format version 1 has ExpiresAt instead.
+	// TTL counts from the commit time. An imported want has ExpiresAt instead.
 	TTL        api.Duration `json:"ttl,omitempty"`
 	ExpiresAt  time.Time    `json:"expires_at,omitzero"`
 	BackfillID string       `json:"backfill_id,omitempty"`
@@ -155,7 +155,7 @@ type WantCreated struct {
 }
 
 // WantDeadlinePassed says that the TTL of a want for another realm has ended on the requester's clock. It is in the want's
-// stream in both realms. The owner cannot tell from its own clock how long the delivery took, so it counts the TTL from the import.
+// stream in both realms. An owner whose clock is behind would otherwise underestimate how long the delivery took.
 type WantDeadlinePassed struct {
 	Deadline time.Time `json:"deadline"`
 }

@@ -272,7 +272,7 @@ func (s *State) moveDeadlines(move func(position api.Position, start time.Time) 
 		}
 	}
 	for _, want := range s.Wants {
-		// A want that was imported at format version 1 has a deadline on the requester's clock.
+		// An imported want has a fixed deadline.
 		if want.TTL > 0 {
 			update(&want.ExpiresAt, want.Position, time.Duration(want.TTL), Key{KindPartition, want.Partition}, Key{KindWant, want.ID})
 		}

@@ -13,8 +13,6 @@ type Topology struct {
 	Mirrored, Relayed []string
 	// Unindexed are those whose index is behind, so that a read of their streams would wait.
 	Unindexed []string
-	// V1Links are those whose link is connected at format version 1.
-	V1Links []string
 	// Statuses is keyed by mirrored realm.
 	Statuses map[string]api.MirrorStatus
 	// FormatVersion, Clock and Position are those of the local realm.
@@ -29,9 +27,6 @@ func NewTopology(status api.Status) Topology {
 	linked := make(map[string]bool, len(status.Links))
 	for _, link := range status.Links {
 		linked[link.Realm] = true
-		if link.FormatVersion == int(format.V1) {
-			topology.V1Links = append(topology.V1Links, link.Realm)
-		}
 	}
 	topology.Statuses = make(map[string]api.MirrorStatus, len(status.Mirrors))
 	for _, mirror := range status.Mirrors {

@@ -2,86 +2,75 @@ package scheduler
 
 import (
 	"cmp"
-	"maps"
-	"slices"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 // backlog keeps a want of another realm from starting a run while its cancel or expiry, which that realm has appended, is on the way.
-// Both bounds are fixed when a message is first seen, so an origin that keeps appending delays no want indefinitely.
+// Every message is imported at once. The bounds are fixed, so an origin that keeps appending delays no want indefinitely.
 type backlog struct {
-	// sourcePosition is the end of the origin's log. Wants are imported once the mirror has reached it.
+	// While isOpen, the wants that are imported after statePosition wait, and delayed has their partitions.
+	isOpen        bool
+	statePosition api.Position
+	delayed       keyQueue
+	// sourcePosition is the end of the origin's log at statePosition. Once the mirror has
+	// reached it, endVersion follows the last message, and the backlog ends when that is imported.
 	sourcePosition api.Position
-	// endVersion follows the last message in the mirror. Wants are resolved once the messages before it are imported.
-	endVersion api.Version
-	// isImporting is true in a round that imports such messages, and delayed has the partitions that wait for it.
-	isImporting bool
-	delayed     keyQueue
+	endVersion     api.Version
+
+	// sampledEnd is an end that the origin reported at sampledContact. importedContact is
+	// the last such time up to which every message is imported, so later messages are younger.
+	sampledEnd                      api.Position
+	sampledContact, importedContact time.Time
 }
 
-func (s *Scheduler) ensureBacklog(origin string) *backlog {
+// updateBacklog is called at each poll with the next unimported messages of origin.
+func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 	if s.backlogs[origin] == nil {
 		s.backlogs[origin] = &backlog{}
 	}
-	return s.backlogs[origin]
-}
-
-// selectCaughtUpMessages returns the messages before the first request whose cancel may not be in the mirror yet.
-func (s *Scheduler) selectCaughtUpMessages(origin string, messages []api.Event) []api.Event {
-	mirror, current := s.topology.Statuses[origin], s.ensureBacklog(origin)
-	if len(messages) == 0 || mirror.Position >= mirror.SourcePosition {
-		return messages
-	}
+	mirror, current := s.topology.Statuses[origin], s.backlogs[origin]
 	// The log of the origin is shorter after its restore.
-	if current.sourcePosition < messages[0].Position || current.sourcePosition > mirror.SourcePosition {
-		current.sourcePosition = mirror.SourcePosition
+	current.sourcePosition, current.sampledEnd = min(current.sourcePosition, mirror.SourcePosition), min(current.sampledEnd, mirror.SourcePosition)
+	if len(messages.Events) == 0 && mirror.Position >= current.sampledEnd && mirror.LastContact != nil {
+		current.importedContact = current.sampledContact
+		current.sampledEnd, current.sampledContact = mirror.SourcePosition, *mirror.LastContact
 	}
-	index := slices.IndexFunc(messages, func(event api.Event) bool {
-		if event.Position <= current.sourcePosition && current.sourcePosition <= mirror.Position {
-			return false
-		}
-		message, _ := model.Decode[model.Message](event) // importMessage reports a malformed one.
-		return message.Want != nil || message.Backfill != nil
-	})
-	if index < 0 {
-		return messages
+	if current.isOpen && mirror.Position >= current.sourcePosition {
+		current.endVersion = cmp.Or(current.endVersion, messages.LastVersion+1)
+		current.isOpen = len(messages.Events) > 0 && messages.Events[0].Version < current.endVersion
 	}
-	return messages[:index]
-}
-
-// recordMessageImport is called in each round that imports a prefix of the events of messages.
-func (s *Scheduler) recordMessageImport(origin string, messages api.StreamPage) {
-	current := s.ensureBacklog(origin)
-	current.isImporting = messages.Events[0].Version < current.endVersion
-	if !current.isImporting || current.endVersion > messages.LastVersion {
-		current.endVersion = messages.LastVersion + 1
+	for !current.isOpen && current.delayed.Len() > 0 {
+		s.markDirty(current.delayed.pop())
+	}
+	if !current.isOpen && len(messages.Events) > 0 {
+		current.isOpen, current.statePosition, current.sourcePosition, current.endVersion = true, s.state.Position, mirror.SourcePosition, 0
 	}
 }
 
-// delayForBacklog reports whether each want of a partition is from a realm whose later messages this round imports.
+// estimateAge returns the time since origin committed an unimported message at its own commitTime.
+// The clock of origin may be behind, so the result is at most the time since a contact that preceded the message.
+func (s *Scheduler) estimateAge(origin string, commitTime time.Time) time.Duration {
+	now := s.environment.RealmTime
+	return max(0, min(now.Sub(commitTime), now.Sub(s.backlogs[origin].importedContact)))
+}
+
+// delayForBacklog reports whether each want of a partition waits for the backlog of its realm.
 func (s *Scheduler) delayForBacklog(name string, target *model.Target) (isDelayed bool) {
 	var current *backlog
 	for _, want := range target.Wants {
-		origin, _, isImported := model.SplitImportedID(cmp.Or(want.BackfillID, want.ID))
+		request := want.Header
+		if backfill := s.state.Backfills[want.BackfillID]; backfill != nil {
+			request = backfill.Header
+		}
+		origin, _, isImported := model.SplitImportedID(request.ID)
 		current = s.backlogs[origin]
-		if !isImported || current == nil || !current.isImporting {
+		if !isImported || current == nil || !current.isOpen || request.Position <= current.statePosition {
 			return false
 		}
 	}
 	current.delayed.push(newPartitionKey(name))
 	return true
-}
-
-// endBacklogRound lets the next round examine the partitions that no import has delayed in this one.
-func (s *Scheduler) endBacklogRound() {
-	for _, origin := range slices.Sorted(maps.Keys(s.backlogs)) {
-		current := s.backlogs[origin]
-		for !current.isImporting && current.delayed.Len() > 0 {
-			s.markDirty(current.delayed.pop())
-			s.hasBacklog = true
-		}
-		current.isImporting = false
-	}
 }

@@ -54,7 +54,8 @@ func (s *Scheduler) importOrigin(key model.Key, origin string) (importsJobs bool
 	messages, err := s.readUnimported(model.KindOutbox.Stream(origin, s.state.Realm))
 	var refusals map[api.Version]string
 	if err == nil {
-		messages.Events, refusals, err = s.selectExportedMessages(origin, s.selectCaughtUpMessages(origin, messages.Events))
+		s.updateBacklog(origin, messages)
+		messages.Events, refusals, err = s.selectExportedMessages(origin, messages.Events)
 	}
 	if err != nil {
 		return false, err
@@ -72,9 +73,6 @@ func (s *Scheduler) importOrigin(key model.Key, origin string) (importsJobs bool
 	if len(invalidations.Events) > 0 {
 		// A want that follows a taint in origin must not be satisfied by what was built from the tainted instance.
 		messages.Events = slices.DeleteFunc(messages.Events, func(event api.Event) bool { return event.Position > invalidations.Events[0].Position })
-	}
-	if len(messages.Events) > 0 {
-		s.recordMessageImport(origin, messages)
 	}
 	importMessage := func(batch *model.Batch, event api.Event) error {
 		return s.importMessage(batch, event, refusals[event.Version])

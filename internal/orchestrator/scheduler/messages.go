@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -160,11 +159,8 @@ func (s *Scheduler) describeOverload(kind model.Kind) string {
 func (s *Scheduler) convertRemoteWant(origin string, requested model.WantCreated, requestedAt time.Time) model.WantCreated {
 	created := model.WantCreated{Partition: requested.Partition, Source: model.SourceRemote, Priority: requested.Priority, InheritedRank: requested.InheritedRank}
 	created.RequestedAt = requestedAt
-	if s.topology.FormatVersion >= format.V2 && !slices.Contains(s.topology.V1Links, origin) {
-		created.TTL = requested.TTL
-	} else if now := s.environment.RealmTime; requested.TTL > 0 {
-		// No model.WantDeadlinePassed follows, so the clocks are assumed to agree. The commit times of the requester may be ahead.
-		created.ExpiresAt = now.Add(time.Duration(requested.TTL) - max(0, now.Sub(requestedAt)))
+	if requested.TTL > 0 {
+		created.ExpiresAt = s.environment.RealmTime.Add(time.Duration(requested.TTL) - s.estimateAge(origin, requestedAt))
 	}
 	return created
 }

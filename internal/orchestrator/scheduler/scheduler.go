@@ -222,7 +222,6 @@ func (s *Scheduler) Plan(environment Environment) []*Decision {
 	}
 	if s.hasEpoch || !s.needsEpoch {
 		s.planRound()
-		s.endBacklogRound()
 	}
 	if !s.hasEpoch {
 		s.planEpoch()

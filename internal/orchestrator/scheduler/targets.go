@@ -77,7 +77,6 @@ func (s *Scheduler) examineVertex(v *vertex, target *model.Target) (*candidate, 
 		return nil, nil
 	}
 	if s.delayForBacklog(v.name, target) {
-		s.unresolved[v.name] = true
 		return nil, nil
 	}
 	if len(v.missing) == 0 || v.resolved != target || v.discoveredCount != len(target.DiscoveredInputs) {
