@@ -181,6 +181,8 @@ func TestSearchForLateEventsReadsOnlyTheSourcesAndResumesAfterARestart(t *testin
 		site.settings.Store = store
 		site.restartNode()
 		site.applyJobs(hourlyRollupJob)
+		// A pass of the search among the last appends would leave an unrecorded remainder, which a restart may read again.
+		advanceTime(time.Second)
 		for index := range 3000 {
 			site.appendReading(fmt.Sprint("sensor/", index, "/a"), "{}")
 			site.appendReading("orders", "{}")
