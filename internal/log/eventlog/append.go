@@ -199,6 +199,7 @@ func (l *Log) writeBlocks(t *transaction) error {
 	if err != nil {
 		return err
 	}
+	l.recordSizeBeforeWrite(next.activeStart(), file)
 	if _, err := file.WriteAt(t.encoded, next.activeBytes); err != nil {
 		return errors.Join(cmp.Or(l.undoWrite(file, next.activeBytes), err), file.Close())
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
@@ -39,13 +40,26 @@ func TestCheckFilesAcceptsTheLogsOwnChanges(t *testing.T) {
 	require.NoError(t, log.CheckFiles())
 }
 
-func TestCheckFilesReportsATruncatedSegmentThatAnAppendHasExtended(t *testing.T) {
+func TestCheckFilesReportsATruncatedSegmentAlsoOnceAnAppendHasExtendedIt(t *testing.T) {
 	events := eventlogtest.GenerateSensorEvents(1, 1024)
-	fs, log := openSyncedLog(t, events[:512])
+	for _, keptBytes := range []int64{0, 1000} {
+		for _, appended := range [][]api.Event{nil, events[512:]} {
+			fs, log := openSyncedLog(t, events[:512])
+			require.NoError(t, log.CheckFiles())
+			file, err := fs.Open(eventlogtest.ListFiles(t, fs, ".seg")[0])
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(file.Truncate(keptBytes), file.Close(), log.Append(appended)))
+			require.ErrorIs(t, log.CheckFiles(), vfs.ErrReplaced)
+		}
+	}
+}
+
+func TestCheckFilesLeavesAZeroedSectorToTheRepair(t *testing.T) {
+	fs, log := openSyncedLog(t, eventlogtest.GenerateSensorEvents(1, 512))
 	require.NoError(t, log.CheckFiles())
 	file, err := fs.Open(eventlogtest.ListFiles(t, fs, ".seg")[0])
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(file.Truncate(0), file.Close()))
-	require.NoError(t, log.Append(events[512:]))
-	require.ErrorIs(t, log.CheckFiles(), vfs.ErrReplaced)
+	_, err = file.WriteAt(make([]byte, 512), 0)
+	require.NoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, log.CheckFiles())
 }

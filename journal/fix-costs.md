@@ -1,0 +1,12 @@
+# What the fixes on the append and shipping paths cost together
+
+4e80d14 against 9787c2d, which adds the checksums of messages and entries, the keyed ID hash and the health of a link's node.
+Three alternating runs each on an otherwise idle virtual machine with 32 cores.
+
+| Command | Before | After |
+| --- | --- | --- |
+| `bench append --duration 10s`, appends/s | 181,163, 174,690, 179,756 | 171,858, 190,356, 172,184 |
+| The same, p99 in ms | 11.9, 12.4, 11.6 | 12.4, 10.8, 12.6 |
+| `bench catchup --sites 4 --events 1000000`, seconds | 5.4, 5.7, 6.1 | 5.7, 13.2, 7.4 |
+
+The median of appends is 4% lower, and the ranges overlap. In the run of 13.2 s, the machine's cores waited 14 s for its host, against 1 to 6 s in the others.
