@@ -67,3 +67,20 @@ func TestKnownIssueLargeOutputThatAnotherRealmMissesIsRebuilt(t *testing.T) {
 		knownissue.ExpectFailure(t, want.State == api.WantSatisfied, "a worker of another realm cannot tell a lost file from a directory that it does not share")
 	})
 }
+
+func TestKnownIssueWantKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAhead(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.replaceWithOffsetClock(time.Hour)
+		hq := startRealm(t, "hq")
+		isLinkUp := linkRealmsWithContact(hq, site)
+		site.applyJobs(newJob("a"))
+		site.startWorker("w", 1)
+		isLinkUp.Store(false)
+		hq.appendReading("backlog", "{}")
+		advanceTime(2 * time.Minute)
+		id := call(t, hq.CreateWant, api.CreateWantRequest{Partition: "site/a", TTL: api.Duration(time.Minute)}).ID
+		isLinkUp.Store(true)
+		want := call(t, hq.GetWant, api.GetRequest{ID: id, Wait: true})
+		knownissue.ExpectFailure(t, want.State == api.WantSatisfied, "the owner cannot tell when during the cut the want was created")
+	})
+}

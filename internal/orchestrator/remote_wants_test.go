@@ -13,6 +13,15 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
+// replaceWithOffsetClock starts an empty realm whose clock has had offset from its bootstrap.
+func (r *testRealm) replaceWithOffsetClock(offset time.Duration) {
+	r.stopNode()
+	r.settings.Now = func() time.Time { return time.Now().Add(offset) }
+	r.store = buildtest.NewStore(r.t, r.store.Realm, r.settings.Now)
+	r.settings.Store = r.store
+	r.startNode()
+}
+
 // linkRealmsWithContact is linkRealms with the positions and contact times of mirrors.
 func linkRealmsWithContact(first, second *testRealm) (isUp *atomic.Bool) {
 	isUp = new(atomic.Bool)
@@ -81,11 +90,7 @@ func TestTTLOfAWantForAnotherRealmCountsOnTheRequestersClock(t *testing.T) {
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 		t.Run(offset.String(), func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-				site.stopNode()
-				site.settings.Now = func() time.Time { return time.Now().Add(offset) }
-				site.store = buildtest.NewStore(t, "site", site.settings.Now)
-				site.settings.Store = site.store
-				site.startNode()
+				site.replaceWithOffsetClock(offset)
 				hq := startRealm(t, "hq")
 				isLinkUp := linkRealmsWithContact(hq, site)
 				site.applyJobs(newJob("a/{n}"))
