@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -32,10 +33,12 @@ func (c *Consumer) recordScan(page *api.EventPage) {
 	c.changed.Broadcast()
 }
 
-// findUnsavedScan returns the token of the last page if it is worth a save and covers no event that a later run needs. Otherwise it returns "".
-func (c *Consumer) findUnsavedScan() api.Token {
+func (c *Consumer) findUnsavedScan() api.Token { return c.findScanAfter(c.saved.Cursor) }
+
+// findScanAfter returns the token of the last page if it is worth a save and covers no event after the cursor processed. Otherwise it returns "".
+func (c *Consumer) findScanAfter(processed api.Cursor) api.Token {
 	scanned := c.scanned.Load()
-	if scanned.delivered != 0 && scanned.delivered != c.saved.Cursor || !c.request.Filter.Until.IsZero() {
+	if scanned.delivered != 0 && scanned.delivered != processed || !c.request.Filter.Until.IsZero() {
 		return ""
 	}
 	saved, _ := history.DecodeToken(c.saved.Token) // The start of the replay has checked it.
@@ -53,6 +56,10 @@ func (c *Consumer) buildSave() savedCursor {
 	case c.hasUnsavedCursor():
 		save.processedEvent = *c.acknowledged.Load()
 		save.Token = c.tracker.encodeThrough(&save.processedEvent)
+		if c.saving.Err() != nil {
+			// A successor that is already running tolerates only one late save, so Close includes the scan in it.
+			save.Token = cmp.Or(c.findScanAfter(save.Cursor), save.Token)
+		}
 	case token != "":
 		save.Token = token
 	}

@@ -36,3 +36,6 @@ A tester showed that a run with a mistaken `--after` and no output then fixed th
 scan now applies only to runs with the same start. `TestScanOfAConsumerWithoutACursorAppliesOnlyToTheSameStart` shows it.
 The same tester saw that the idle save of a closing process stopped its successor, and read that such a save disabled a later first `--since`.
 An idle save now carries no time, and a first `Since` replaces it.
+
+Another tester showed that `Close` then saved twice, the cursor and the scan, while a successor tolerates one late save. `Close` now puts the
+scan into the cursor's save (`TestCloseSavesTheCursorAndTheScanInOneEvent`). Leaving the scan out would have brought the first bug back for short runs.

@@ -26,3 +26,7 @@ And a copy from before a promotion did not wait for the learner (`TestCopyFromBe
 1,300 after the [vote floor of a corrupt WAL](bug-one-wal-sector-on-three-nodes.md), and 600 after its correction. The whole-system tests of random
 faults and of power loss then passed 40 new seeds each. A wider run of those ended at the 10 minute limit of `go test`, without a result.
 After the last correction, the consensus tests passed 700 more seeds; an earlier run of 1,000 from the same first seed was stopped at its time limit.
+
+A later tester showed the cost of that wait: after a `chmod` on all three voters, the realm stays down while a configured learner is not running,
+until it starts or is deleted from `members`. The wait stays. The voters cannot tell that state from two old copies and one lagging node
+of a realm in which the learners have been promoted, and serving would then lose acknowledged appends.
