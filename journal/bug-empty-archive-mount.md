@@ -14,4 +14,4 @@ A restore starts a new history, which may use a new store.
 
 **Test.** `TestNothingIsArchivedToAStoreThatLacksTheArchive`.
 
-**Cost.** Uploads to a replaced bucket need that object. The first upload of a history still cannot detect a missing mount.
+**Cost.** Uploads to a replaced bucket need that object, and fail if headquarters has deleted events (`TestKnownIssueNewArchiveStartsAfterADeletion`). The first upload of a history still cannot detect a missing mount.

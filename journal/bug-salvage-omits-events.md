@@ -19,6 +19,7 @@ directories. Ordering them in the backup made the restore look like a full one, 
 
 A tester then found two faults of this fix. A deposed leader's uncommitted events gave its file the highest position, so a salvage now shows the term of
 its last entry, which ranks first. And the new header field made every backup unreadable for the previous release, so only a salvage has it.
+A node also names its leader for a moment after losing the majority, so a read barrier decides whether a backup is a salvage.
 
 **Tests.** `TestOnlyASalvageHasHeaderFieldsThatThePreviousReleaseRefuses`, `TestSalvageOfADeposedLeaderHasALowerTerm`, `TestSalvageRebuildsTheMergedOrder`, `TestSalvageHasAnAcknowledgedAppendWhoseCommitTheNodeDoesNotKnow`, `TestRestoreKeepsUncommittedEventsUnlessACopyContradictsThem`,
 `TestSalvageOfACopiedDirectoryHasItsMirrors`, and `TestAMajorityOfSalvagesHasEveryAcknowledgedAppend` in the simulation.

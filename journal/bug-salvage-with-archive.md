@@ -9,6 +9,8 @@
 
 **Fix.** A longer file without mirrors is staged on top of the restore point. The restore is refused unless its chain passes through the end of that point.
 
-**Test.** `TestBackupOfTheOwnLogContinuesTheRestorePoint`.
+A rebuilt salvage with a fork archive that the point lacks is refused, because no site resends one.
+
+**Test.** `TestRestorePointDoesNotReplaceABackupWithAFurtherForkArchive`, `TestBackupOfTheOwnLogContinuesTheRestorePoint`.
 
 **Cost.** None measured.

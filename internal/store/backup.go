@@ -29,11 +29,11 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 	}
 	var err error
 	if request.Stale {
-		err = s.planSalvage(ctx, request, &header, func(view *machine.View) error {
+		err = s.planSalvage(ctx, request, &header, func(view *machine.View, isLeaderless bool) error {
 			err := plan(view)
 			header.IsFull = request.Realm == ""
 			// Without a leader, this node gets neither its state nor the rest of a mirror from its peers.
-			if request.Realm == "" && (view.Position() == 0 || errors.Is(err, machine.ErrMirrorBehind)) && s.consensus.Status().Leader == "" {
+			if request.Realm == "" && (view.Position() == 0 || errors.Is(err, machine.ErrMirrorBehind)) && isLeaderless {
 				header.IsFull = false
 				header.Manifest, logs, err = view.PlanRebuiltBackup()
 			} else if view.Position() == 0 && request.Realm != s.config.Realm {
@@ -59,21 +59,29 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 
 // planSalvage calls plan, which sets header.Manifest, also on a damaged node: that may have the last copy of any
 // log. It sets Uncommitted and Term, because a node without a leader cannot learn which of its entries were acknowledged.
-func (s *Store) planSalvage(ctx context.Context, request api.BackupRequest, header *backup.Header, plan func(*machine.View) error) error {
+func (s *Store) planSalvage(ctx context.Context, request api.BackupRequest, header *backup.Header, plan func(_ *machine.View, isLeaderless bool) error) error {
 	if err := s.waitForReplay(ctx); err != nil {
 		return err
 	}
+	isLeaderless := !s.reachesLeader(ctx)
 	view := s.machine.View()
 	entries, status := s.consensus.ListUnappliedEntries(), s.consensus.Status()
-	hasUncommitted := (request.Realm == "" || request.Realm == s.config.Realm) && status.Leader == "" && s.machine.View() == view
+	hasUncommitted := (request.Realm == "" || request.Realm == s.config.Realm) && isLeaderless && s.machine.View() == view
 	return s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() error {
-		err := plan(view)
+		err := plan(view, isLeaderless)
 		if err == nil && hasUncommitted {
 			header.Term = status.LastEntryTerm
 			header.Uncommitted, err = view.ListUncommittedEvents(header.Manifest.OwnMark.Position, entries)
 		}
 		return err
 	})
+}
+
+// reachesLeader does not trust the status, which names a leader for some time after the loss of a majority.
+func (s *Store) reachesLeader(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, failoverTimeout)
+	defer cancel()
+	return s.consensus.Status().Leader != "" && s.consensus.ReadBarrier(ctx) == nil
 }
 
 // waitForReplay waits until a restarted node has applied the committed entries of

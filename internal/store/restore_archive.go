@@ -80,6 +80,9 @@ func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 		point, err := machine.ChooseRestorePoint(later, api.CurrentHistory)
 		source := newPointSource(point)
 		source.Uncommitted = file.Uncommitted
+		if err == nil && !file.IsFull {
+			err = point.CheckForkArchives(file.Manifest)
+		}
 		return source, cmp.Or(err, checkNoLaterPoint(points, point.Manifest))
 	case !file.IsFull && slices.ContainsFunc(points, func(point machine.RestorePoint) bool { return point.MirrorCount() > 0 }):
 		// The chain hashes of the file decide whether this choice is right.
@@ -88,7 +91,7 @@ func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 			return restoreSource{}, machine.NewUnrelatedPointError()
 		}
 		source := newExtendedSource(point, file)
-		return source, checkNoLaterPoint(points, source.Manifest)
+		return source, cmp.Or(point.CheckForkArchives(file.Manifest), checkNoLaterPoint(points, source.Manifest))
 	}
 	return newFileSource(file), checkNoLaterPoint(points, file.Manifest)
 }

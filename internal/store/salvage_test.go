@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,32 +34,31 @@ func salvageAfterAcknowledgement(t *testing.T, backupRealm string) ([]byte, []ap
 	leader := realm.waitForLeader()
 	leader.appendBatches("event", 7)
 	realm.waitUntilEqual()
-	// Two followers are down and a third does not sync the entry, so the entry stays uncommitted until the disk is copied.
+	// With two followers down, the entry is committed only after the survivor's sync, during which its disk is copied.
 	followers := slices.DeleteFunc(slices.Clone(realm.nodes), func(node *testNode) bool { return node == leader })
 	for _, node := range followers[:2] {
 		require.NoError(t, node.shutDown())
 	}
-	hasEntry := func(node *testNode) bool { return bytes.Contains(readWAL(t, node.disk), []byte("hq/orders")) }
-	released := make(chan struct{})
-	release := sync.OnceFunc(func() { close(released) })
-	defer release()
-	followers[2].disk.SetHook(func(operation vfs.Operation, path string) error {
-		if operation == vfs.OperationSync && strings.Contains(path, "/wal/") && hasEntry(followers[2]) {
-			<-released
+	survivor := followers[2]
+	var copied atomic.Pointer[vfs.Memory]
+	original := survivor.disk
+	original.SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationSync && strings.Contains(path, "/wal/") && copied.Load() == nil && hasLastEvent(readWAL(t, original)) {
+			copied.Store(original.Clone())
 		}
 		return nil
 	})
-	survivor := followers[3]
-	awaitAppend := startCall(t, func() ([]api.AppendResult, error) {
-		return leader.appendWithRetries(machinetest.NewAppend("hq/orders", "last"))
-	})
-	waitUntil(t, "the survivor has the entry", func() bool { return hasEntry(survivor) })
-	disk := survivor.disk.Clone()
-	release()
-	awaitAppend()
+	leader.appendEvent("hq/orders", "last")
+	disk := copied.Load()
+	require.NotNil(t, disk)
 	expected := leader.replay(api.ReadEventsRequest{Realm: testRealmName})
 	realm.leaveOnlySurvivor(survivor, disk)
 	return survivor.takeBackup(api.BackupRequest{Realm: backupRealm, Stale: true}), expected
+}
+
+// hasLastEvent looks for two parts of the entry, because a sector boundary of the WAL may split one.
+func hasLastEvent(wal []byte) bool {
+	return bytes.Contains(wal, []byte("hq/orders")) || bytes.Contains(wal, []byte(`"id":"last"`))
 }
 
 func readWAL(t *testing.T, disk *vfs.Memory) (content []byte) {
@@ -135,6 +134,9 @@ func TestRealmIsRestoredAfterItsDisksWereEmptiedWhileSomeNodesRan(t *testing.T) 
 			node.start()
 		}
 	}
+	// A survivor that still leads would copy its log to the empty nodes.
+	realm.leaveOnlySurvivor(survivors[0], survivors[0].disk)
+	survivors[1].start()
 	replaceDisks(emptied)
 	for _, node := range emptied {
 		waitUntil(t, "an empty node joins the realm", func() bool { return node.Consensus().Status().Bootstrapped })
@@ -216,4 +218,18 @@ func TestSalvageOfADeposedLeaderHasALowerTerm(t *testing.T) {
 		terms = append(terms, header.Term)
 	}
 	require.Less(t, terms[0], terms[1])
+}
+
+func TestNodeThatStillNamesALeaderWithoutAMajorityWritesASalvage(t *testing.T) {
+	t.Parallel()
+	realm := startRealm(t, nil)
+	leader := realm.waitForLeader()
+	for _, node := range realm.nodes {
+		if node != leader {
+			require.NoError(t, node.shutDown())
+		}
+	}
+	header, err := backup.Check(bytes.NewReader(leader.takeBackup(api.BackupRequest{Stale: true})))
+	require.NoError(t, err)
+	require.NotZero(t, header.Term)
 }

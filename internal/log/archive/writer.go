@@ -26,7 +26,7 @@ const newArchiveKey = "new-archive"
 
 // errMissing refuses an empty mount point or the wrong bucket. Nodes would delete what they upload there, and lose it when the store returns.
 var errMissing = errors.New("the store lacks what this realm has archived; mount its filesystem or correct archive.url. " +
-	"If the archive is lost for good, create an empty object named " + newArchiveKey + " at that URL")
+	"If the archive is lost for good and this realm has deleted no events, create an empty object named " + newArchiveKey + " at that URL")
 
 // WriterConfig configures a Writer.
 type WriterConfig struct {

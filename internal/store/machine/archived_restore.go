@@ -61,6 +61,17 @@ func (p RestorePoint) IsLaterThan(source Manifest) bool {
 	})
 }
 
+// CheckForkArchives refuses to replace the logs of backup with those of p if it has a fork archive that p lacks. No site resends one.
+func (p RestorePoint) CheckForkArchives(backup Manifest) error {
+	for _, mirrored := range backup.state.histories {
+		if index := p.state.findLogName(mirrored.LogName()); mirrored.IsArchive() && (index < 0 || !p.state.histories[index].IsArchive()) {
+			return api.Errorf(api.CodeFailedPrecondition, "the backup has the fork archive %s, which the archive's restore point lacks; "+
+				"pass --ignore-copies '*' to restore only the backup, or use --from-archive", mirrored.Name)
+		}
+	}
+	return nil
+}
+
 // ChooseLatestHistory returns the point with the most restores in its lineage, and among those with the latest event.
 func ChooseLatestHistory(points []RestorePoint) RestorePoint {
 	return slices.MaxFunc(points, func(a, b RestorePoint) int {

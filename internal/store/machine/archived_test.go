@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/archive"
@@ -199,12 +200,47 @@ func TestStandbyWithAnArchiveBacksUpWhatItsUplinkHasDeleted(t *testing.T) {
 
 // uploadView returns the command that records a new restore point.
 func (r *archivedRealm) uploadView() []byte {
+	command, err := r.tryUpload()
+	require.NoError(r.t, err)
+	return command
+}
+
+func (r *archivedRealm) tryUpload() ([]byte, error) {
 	history, err := r.View().ReadOwnHistory()
 	require.NoError(r.t, err)
-	command, err := r.View().UploadToArchive(r.t.Context(), archive.NewWriter(archive.WriterConfig{
+	return r.View().UploadToArchive(r.t.Context(), archive.NewWriter(archive.WriterConfig{
 		Reader: archive.NewReader(r.t.Context(), archive.ReaderConfig{Store: r.objects}), Realm: "hq", History: history, SegmentBytes: 1, Concurrency: 1,
 		RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: func(context.Context, int) error { return nil },
 	}), 0)
-	require.NoError(r.t, err)
-	return command
+}
+
+func TestRestorePointDoesNotReplaceABackupWithAFurtherForkArchive(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.Mirror(r.site, 10)
+	r.Commit(r.uploadView())
+	points, err := machine.ListRestorePoints(archive.NewReader(t.Context(), archive.ReaderConfig{Store: r.objects}), "hq")
+	require.NoError(t, err)
+	r.Commit(machine.EncodeFork("site", 0, "conflict", nil))
+	command, _, err := r.View().PlanForkResolution("site", "")
+	require.NoError(t, err)
+	r.Commit(command)
+	manifest, err := r.View().Manifest()
+	require.NoError(t, err)
+	require.NoError(t, points[0].CheckForkArchives(points[0].Manifest))
+	require.ErrorContains(t, points[0].CheckForkArchives(manifest), "site-fork-1")
+}
+
+func TestKnownIssueNewArchiveStartsAfterADeletion(t *testing.T) {
+	r := newArchivedRealm(t)
+	_, manifest := r.mirrorAndDelete(1200)
+	mirror, err := r.MirrorLog("site")
+	require.NoError(t, err)
+	_, err = mirror.Sync()
+	require.NoError(t, errors.Join(err, r.Close()))
+	r.objects = new(objectstoretest.Memory)
+	require.NoError(t, r.objects.Create(t.Context(), "new-archive", nil))
+	r.openNode(r.fs)
+	require.NoError(t, r.Restore(manifest))
+	_, err = r.tryUpload()
+	knownissue.ExpectFailure(t, err == nil, "an upload starts at position 1, which only the lost archive had")
 }
