@@ -43,4 +43,8 @@ Uploads have the lowest weight in the background scheduler, which by reading alw
 - On 16 cores shared with other load, `TestPromisesHoldForManyClients...` once spent its 2 minutes of setup on connecting 1,200 clients one after another.
   They now connect 16 at a time.
 
-No limit, workload or seed of a test changed. The cost is a suite with fewer fleets at once.
+Independent model testers read these changes, and found the assertions as strict, apart from that documented disconnect. The setup of the 1,200 clients
+has 2 minutes in all, instead of 1 minute each. One tester found the wait in `TestNothingIsDeleted...` able to catch a deletion of unarchived events, but
+weaker than "nothing is deleted": it appends only once the node has noticed the outage, and lets the first local position advance by a quarter of the budget. That is unchanged.
+
+No other limit, workload or seed of a test changed. The cost is a suite with fewer fleets at once.

@@ -10,3 +10,6 @@ Three alternating runs each on an otherwise idle virtual machine with 32 cores.
 | `bench catchup --sites 4 --events 1000000`, seconds | 5.4, 5.7, 6.1 | 5.7, 13.2, 7.4 |
 
 The median of appends is 4% lower, and the ranges overlap. In the run of 13.2 s, the machine's cores waited 14 s for its host, against 1 to 6 s in the others.
+
+That run suggested a new timeout of 5 s in the copying of mirrors. Six further alternating runs of the catch-up, against 0bf89b4, did not confirm it:
+5.3, 4.3, 3.3, 6.6, 3.7 and 3.3 s before, and 2.9, 3.1, 5.2, 5.3, 2.4 and 7.5 s after. The medians are 4.0 and 4.2 s.
