@@ -6,6 +6,11 @@ Found by an independent model tester. With the schedule `rollup/{north,south}/%Y
 
 **Fix.** If the schedule's path lacks the unit of the pattern's time variable, an event also selects the partition that follows from the variable's name.
 
-**Test.** `TestEventSelectsItsOwnHourIfTheScheduleHasConstantHours`.
+**Second fix.** That covered only the ISO format and a pattern with one variable named after a unit. With `%Y%m%d{06..18}` or `{day}/{hour}`, the hour was still missed.
+Now each number in the schedule's path is also replaced in turn by the event's value of the unit below the path's shortest verb.
+The number need not be an hour: a name that matches no instance is ignored, and one that does has the same sources.
+Listing every built partition of the day was rejected, because each event would then rebuild all of them.
 
-**Cost.** The event still rebuilds all constant hours of its day, because any of them may cover its time. A source's `partition` avoids that, and is needed for unscheduled hours in another format, such as `%Y%m%d%H`.
+**Tests.** `TestEventSelectsItsOwnHourIfTheScheduleHasConstantHours` and `TestEventSelectsItsUnscheduledPartitionInTheFormatOfTheSchedule`.
+
+**Cost.** The event still rebuilds all constant hours of its day, because any of them may cover its time. A source's `partition` avoids that. Each number in the path adds one expansion and its reads per distinct time.

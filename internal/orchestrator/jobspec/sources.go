@@ -41,6 +41,8 @@ type Source struct {
 	scheduledJob *Spec
 	// timeVariable is set if the schedule has constants for its unit, as in "%Y-%m-%dT{06..18}". timeTemplate is its format.
 	timeVariable, timeTemplate string
+	// constantUnits are those of the path of scheduledJob.
+	constantUnits []constantUnit
 }
 
 func (v *validator) compileSources(spec *Spec) {
@@ -92,6 +94,7 @@ func (s *Source) compilePathTemplate(spec *Spec) error {
 	case spec.Ticks != nil:
 		s.pathTemplate, s.scheduledJob = spec.Schedule.Partition, spec
 		s.compileTimeVariable(spec.Pattern)
+		s.constantUnits = listConstantUnits(s.pathTemplate)
 	case len(unbound) == 1 && timeTemplates[unbound[0]] != "" && !slices.ContainsFunc(s.variables, func(name string) bool { return timeTemplates[name] != "" }):
 		s.pathTemplate = strings.Replace(spec.Partition, "{"+unbound[0]+"}", timeTemplates[unbound[0]], 1)
 	default:
@@ -202,13 +205,32 @@ func (s *Source) ExpandPartitions(realm string, values map[string]string, eventT
 			names = append(names, s.replaceValues(name, timeValues))
 		}
 	}
+	names = append(names, s.expandConstantUnits(realm, values, eventTime)...)
 	slices.Sort(names)
 	return slices.Compact(names), nil
 }
 
+// expandConstantUnits returns the partitions of an event that have the format of the schedule, but need not be scheduled.
+func (s *Source) expandConstantUnits(realm string, values map[string]string, eventTime time.Time) (names []string) {
+	for _, unit := range s.constantUnits {
+		// An invalid range is empty. Its number is not a unit of time.
+		expanded, _ := partition.ParseRange(partition.WithZone(realm+"/"+s.formatUnitPath(unit, eventTime), s.timeZone), maxTickPartitions)
+		for name := range expanded.All() {
+			if _, matches := s.scheduledJob.Pattern.Match(strings.TrimPrefix(name, realm+"/")); matches {
+				names = append(names, s.replaceValues(name, values))
+			}
+		}
+	}
+	return names
+}
+
 // FormatTime returns a text that is equal for the times that select the same partitions.
 func (s *Source) FormatTime(eventTime time.Time) string {
-	return s.formatTemplate(s.pathTemplate, eventTime) + s.formatTemplate(s.timeTemplate, eventTime)
+	text := s.formatTemplate(s.pathTemplate, eventTime) + s.formatTemplate(s.timeTemplate, eventTime)
+	if len(s.constantUnits) > 0 {
+		text += s.formatTemplate(s.constantUnits[0].verb, eventTime)
+	}
+	return text
 }
 
 func (s *Source) formatTemplate(template string, eventTime time.Time) string {

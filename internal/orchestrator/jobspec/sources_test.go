@@ -145,3 +145,36 @@ func TestEventSelectsItsOwnHourIfTheScheduleHasConstantHours(t *testing.T) {
 		require.NotEqual(t, source.FormatTime(eventTime), source.FormatTime(eventTime.Add(time.Hour)), test)
 	}
 }
+
+func TestEventSelectsItsUnscheduledPartitionInTheFormatOfTheSchedule(t *testing.T) {
+	for _, test := range []struct{ pattern, scheduled, expected string }{
+		{"{hour}", "%Y%m%d{06..18}", "2027011504"},
+		{"{slot}", "%Y%m%d{06,18}", "2027011504"},
+		{"{slot}", "%Y%m%dT0600", "20270115T0400"},
+		{"{slot}", "{%Y%m%d06..%Y%m%d18}", "2027011504"},
+		{"{slot}", "{%Y-%m-%dT06..%Y-%m-%dT18}", "2027-01-15T04"},
+		{"{day}/{hour}", "%Y-%m-%d/{6..18}", "2027-01-15/4"},
+		{"v2/{hour}/{shard}/{day}", "v2/{06..18}/{01..02}/%Y%m%d", "v2/04/02/20270115"},
+		{"{day}", "%Y%m{01..07}", "20270115"},
+		{"{minute}", "%Y%m%d%H{00..15}", "202701150430"},
+	} {
+		spec, err := compileJSON(t, `"partition": "rollup/{meter}/`+test.pattern+`", "sources": [{"stream_prefix": "meter/{meter}/", "time_field": "at"}],
+			"schedule": {"cron": "0 19 * * *", "partition": "rollup/{north,south}/`+test.scheduled+`"}`)
+		require.NoError(t, err, test)
+		source, eventTime := spec.Sources[0], time.Date(2027, 1, 15, 4, 30, 0, 0, time.UTC)
+		names, err := source.ExpandPartitions("site", source.MatchStream("meter/north/power")[0], eventTime)
+		require.NoError(t, err, test)
+		require.Contains(t, names, "site/rollup/north/"+test.expected, test)
+		for _, interval := range []time.Duration{time.Minute, time.Hour, 24 * time.Hour} {
+			laterTime := eventTime.Add(interval)
+			if source.FormatTime(laterTime) == source.FormatTime(eventTime) {
+				laterNames, err := source.ExpandPartitions("site", source.MatchStream("meter/north/power")[0], laterTime)
+				require.NoError(t, err, test)
+				require.Equal(t, names, laterNames, "the search expands only one of the times that have the same text")
+			}
+		}
+		for _, name := range names {
+			require.Contains(t, name, "site/rollup/north/", test)
+		}
+	}
+}
