@@ -19,11 +19,13 @@ func (w *worker) checkHistory(id api.HistoryID) error {
 	return err
 }
 
-// sendAppends is api.Store.Append with checkHistory.
+// sendAppends is api.Store.Append with checkHistory. An append that a restored realm has stored
+// is no error, because the caller would store its log chunk again.
 func (w *worker) sendAppends(ctx context.Context, appends []api.StreamAppend) ([]api.AppendResult, error) {
 	results, err := w.Store.Append(ctx, appends...)
 	if err == nil {
-		return results, w.checkHistory(results[0].History)
+		_ = w.checkHistory(results[0].History) // It has stopped the worker.
+		return results, nil
 	}
 	refusal := api.AsError(err, api.CodeInternal)
 	if refusal.Lost != nil {

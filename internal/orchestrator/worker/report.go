@@ -14,27 +14,32 @@ const outputChunkBytes = 512 << 10
 // jobResult is what the worker has to report.
 type jobResult struct {
 	model.RunOutcome
-	// outputData is the part of the output that is not stored yet.
-	outputData []byte
+	// outputData is the part of the output that follows the storedChunkCount chunks in the store.
+	outputData       []byte
+	storedChunkCount int
 }
 
-func (e *execution) addChunk(batch *model.Batch, kind model.Kind, eventType string, data []byte) {
+// addOutputChunk requires all earlier chunks, which a restore during the upload may have lost.
+func (e *execution) addOutputChunk(batch *model.Batch, data []byte, storedChunkCount int) {
 	if len(data) > 0 {
-		batch.AddEvent(kind.Stream(e.realm, e.runID), api.AnyVersion, api.NewEvent{Type: eventType, Data: data, Binary: true})
+		event := api.NewEvent{Type: model.TypeOutputChunk, Data: data, Binary: true}
+		batch.AddEvent(model.KindOutput.Stream(e.realm, e.runID), api.NoStream+api.Version(storedChunkCount), event)
 	}
 }
 
-func (e *execution) appendChunk(ctx context.Context, kind model.Kind, eventType string, data []byte) (err error) {
-	batch := model.NewBatch(e.realm, model.GenerateNonce())
-	e.addChunk(batch, kind, eventType, data)
+func (e *execution) addLogChunk(batch *model.Batch, data []byte) {
 	if len(data) > 0 {
-		_, err = e.appendBatch(ctx, batch)
+		batch.AddEvent(model.KindLog.Stream(e.realm, e.runID), api.AnyVersion, api.NewEvent{Type: model.TypeLogChunk, Data: data, Binary: true})
 	}
-	return err
 }
 
 func (e *execution) appendLog(data []byte) {
-	if err := e.appendChunk(e.reporting, model.KindLog, model.TypeLogChunk, data); err != nil {
+	if len(data) == 0 {
+		return
+	}
+	batch := model.NewBatch(e.realm, model.GenerateNonce())
+	e.addLogChunk(batch, data)
+	if _, err := e.appendBatch(e.reporting, batch); err != nil {
 		slog.Warn("a part of the run's log was not recorded", "run", e.runID, "error", err)
 	}
 }
@@ -44,9 +49,12 @@ func (e *execution) storeLeadingChunks(ctx context.Context, result *jobResult) e
 	ctx, cancel := mergeCancellation(ctx, e.storingResults)
 	defer cancel()
 	for ; len(result.outputData) > outputChunkBytes; result.outputData = result.outputData[outputChunkBytes:] {
-		if err := e.appendChunk(ctx, model.KindOutput, model.TypeOutputChunk, result.outputData[:outputChunkBytes]); err != nil {
+		batch := model.NewBatch(e.realm, model.GenerateNonce())
+		e.addOutputChunk(batch, result.outputData[:outputChunkBytes], result.storedChunkCount)
+		if _, err := e.appendBatch(ctx, batch); err != nil {
 			return err
 		}
+		result.storedChunkCount++
 	}
 	return nil
 }
@@ -69,8 +77,8 @@ func (e *execution) reportResult(ctx context.Context, result jobResult) error {
 	}
 	batch := model.NewBatch(e.realm, model.GenerateNonce())
 	batch.EndRun(e.runID, &e.scheduled, api.StreamExists, result.RunOutcome)
-	e.addChunk(batch, model.KindOutput, model.TypeOutputChunk, result.outputData)
-	e.addChunk(batch, model.KindLog, model.TypeLogChunk, e.log.readRemainder())
+	e.addOutputChunk(batch, result.outputData, result.storedChunkCount)
+	e.addLogChunk(batch, e.log.readRemainder())
 	// The append uses e.reporting, because ctx is canceled as soon as this append's seal refuses a heartbeat.
 	_, err := e.appendBatch(e.reporting, batch)
 	if outcome, found := ReplaceRefusedSuccess(result.RunOutcome, err); found {
