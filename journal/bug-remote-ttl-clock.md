@@ -10,6 +10,16 @@ if the requester had been down, or was a relayed realm of the previous release.
 
 **Fix.** The owner again takes the age from the commit time, but at most from its last contact before the want. The requester also sends `WantDeadlinePassed`, for an owner whose clock is behind.
 
-**Tests.** `TestTTLOfAWantForAnotherRealmCountsOnTheRequestersClock` and `TestWantExpiresWithoutADeadlineMessageIfItsRealmIsDown`.
+**After a cut**, that last contact is as old as the cut, so a want from its end still expired at once. The event that follows a contact was committed after it,
+which gives a lower bound of the difference of the clocks. The owner now takes the best bound from two contacts: the last before the want, and the last that an
+event followed while the link was up. A lower bound never makes a want younger than it is, so the first fix's fault cannot return.
+An upper bound, from the time at which an event arrived, was rejected for that reason.
 
-**Cost.** One event type and message of format version 2. After a cut or a change of leader, an owner whose clock is ahead can still expire a want early, by at most that difference.
+**Still open.** If the owner's leader has seen no event of the requester since it took over, and the want is the first of the cut, no event relates the clocks:
+`TestKnownIssueFirstEventOfARealmKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAhead`. Links exchange clock readings, but a reading reaches the leader only
+while its own clock is in doubt, can arrive after the want, and does not exist for a relayed realm. Using them needs a new field in the contacts that nodes share.
+
+**Tests.** `TestWantKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAhead`, `TestOwnerWhoseClockIsAheadExpiresExactlyTheWantsWhoseTTLEndedDuringACut`,
+`TestTTLOfAWantForAnotherRealmCountsOnTheRequestersClock` and `TestWantExpiresWithoutADeadlineMessageIfItsRealmIsDown`.
+
+**Cost.** One event type and message of format version 2. Up to two reads for a want that seems older than a second, and one for each poll in which a filtered mirror has grown.

@@ -68,19 +68,14 @@ func TestKnownIssueLargeOutputThatAnotherRealmMissesIsRebuilt(t *testing.T) {
 	})
 }
 
-func TestKnownIssueWantKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAhead(t *testing.T) {
+func TestKnownIssueFirstEventOfARealmKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAhead(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		site.replaceWithOffsetClock(time.Hour)
-		hq := startRealm(t, "hq")
-		isLinkUp := linkRealmsWithContact(hq, site)
-		site.applyJobs(newJob("a"))
-		site.startWorker("w", 1)
+		hq, isLinkUp := linkOwnerWhoseClockIsAhead(site)
 		isLinkUp.Store(false)
-		hq.appendReading("backlog", "{}")
 		advanceTime(2 * time.Minute)
 		id := call(t, hq.CreateWant, api.CreateWantRequest{Partition: "site/a", TTL: api.Duration(time.Minute)}).ID
 		isLinkUp.Store(true)
 		want := call(t, hq.GetWant, api.GetRequest{ID: id, Wait: true})
-		knownissue.ExpectFailure(t, want.State == api.WantSatisfied, "the owner cannot tell when during the cut the want was created")
+		knownissue.ExpectFailure(t, want.State == api.WantSatisfied, "the owner's leader has seen no event that relates the two clocks")
 	})
 }

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -20,10 +19,9 @@ type backlog struct {
 	sourcePosition api.Position
 	endVersion     api.Version
 
-	// sampledEnd is an end that the origin reported at sampledContact. importedContact is
-	// the last such time up to which every message is imported, so later messages are younger.
-	sampledEnd                      api.Position
-	sampledContact, importedContact time.Time
+	// sampled is an end that the origin has reported. imported is the last one up to which every message
+	// is imported, so later messages are younger. lastGrowth is the last one that an event followed without a cut.
+	sampled, imported, lastGrowth contactSample
 }
 
 // updateBacklog is called at each poll with the next unimported messages of origin.
@@ -33,10 +31,14 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 	}
 	mirror, current := s.topology.Statuses[origin], s.backlogs[origin]
 	// The log of the origin is shorter after its restore.
-	current.sourcePosition, current.sampledEnd = min(current.sourcePosition, mirror.SourcePosition), min(current.sampledEnd, mirror.SourcePosition)
-	if len(messages.Events) == 0 && mirror.Position >= current.sampledEnd && mirror.LastContact != nil {
-		current.importedContact = current.sampledContact
-		current.sampledEnd, current.sampledContact = mirror.SourcePosition, *mirror.LastContact
+	current.sourcePosition = min(current.sourcePosition, mirror.SourcePosition)
+	if mirror.SourcePosition < current.sampled.end {
+		current.sampled.end, current.lastGrowth = mirror.SourcePosition, contactSample{}
+		current.imported = contactSample{end: mirror.SourcePosition, contactTime: current.imported.contactTime, isUnreadable: true}
+	}
+	if len(messages.Events) == 0 && mirror.Position >= current.sampled.end && mirror.LastContact != nil {
+		s.recordImportedContact(origin, current.sampled)
+		current.sampled = contactSample{end: mirror.SourcePosition, contactTime: *mirror.LastContact}
 	}
 	if current.isOpen && mirror.Position >= current.sourcePosition {
 		current.endVersion = cmp.Or(current.endVersion, messages.LastVersion+1)
@@ -48,13 +50,6 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 	if !current.isOpen && len(messages.Events) > 0 {
 		current.isOpen, current.statePosition, current.sourcePosition, current.endVersion = true, s.state.Position, mirror.SourcePosition, 0
 	}
-}
-
-// estimateAge returns the time since origin committed an unimported message at its own commitTime.
-// The clock of origin may be behind, so the result is at most the time since a contact that preceded the message.
-func (s *Scheduler) estimateAge(origin string, commitTime time.Time) time.Duration {
-	now := s.environment.RealmTime
-	return max(0, min(now.Sub(commitTime), now.Sub(s.backlogs[origin].importedContact)))
 }
 
 // delayForBacklog reports whether each want of a partition waits for the backlog of its realm.
