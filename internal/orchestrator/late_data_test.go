@@ -197,6 +197,45 @@ func TestSearchForLateEventsReadsOnlyTheSourcesAndResumesAfterARestart(t *testin
 	})
 }
 
+func TestRestartAfterAPassAmongTheAppendsReadsOnlyTheUnrecordedEventsAgain(t *testing.T) {
+	// A pass records its position once that is 256 past the recorded one. Each iteration appends two events.
+	for passIndex, repeatedCount := range map[int]int{1: 0, 1500: 0, 2870: 0, 2880: 120, 2999: 1} {
+		t.Run(fmt.Sprint(passIndex), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+				store := &sourceStore{Store: site.store}
+				site.settings.Store = store
+				site.restartNode()
+				site.applyJobs(hourlyRollupJob)
+				site.startWorker("w", 1)
+				builtNames := []string{"site/rollup/0", "site/rollup/2999"}
+				for _, name := range builtNames {
+					site.build(name)
+				}
+				advanceTime(time.Second)
+				for index := range 3000 {
+					if index == passIndex {
+						advanceTime(time.Second)
+					}
+					site.appendReading(fmt.Sprint("sensor/", index, "/a"), "{}")
+					site.appendReading("orders", "{}")
+				}
+				advanceTime(time.Second)
+				require.EqualValues(t, 3000, store.eventCount.Load())
+				site.restartNode()
+				site.requireIdle()
+				end := site.countEvents()
+				advanceTime(time.Minute)
+				// Each rebuild first checks that its one source event is readable.
+				require.EqualValues(t, 3000+repeatedCount+len(builtNames), store.eventCount.Load())
+				require.Equal(t, end, site.countEvents(), "an idle realm appended events")
+				for _, name := range builtNames {
+					site.requireRunCount(name, 2)
+				}
+			})
+		})
+	}
+}
+
 func TestSourcePrefixWithItsRealmIsRefused(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		job := newSourceJob("rollup/{hour}", api.JobSource{StreamPrefix: "site/sensor/{hour}/"})
