@@ -9,6 +9,11 @@ Found by an independent model tester. With 4 MB of other events between the want
 **Fix.** Every message is imported. A want is resolved once the mirror has reached the end that the origin had when the want arrived, and the messages up to there are imported.
 The node with a new link tells its peers the origin's end at once.
 
-**Tests.** `TestWantThatWasCanceledDuringACutGetsNoRunDuringTheCatchUp`, `TestWantThatAwaitsItsBacklogDelaysNoLaterTaint` and `TestCanceledWantGetsNoRunBehindPagesOfInvalidations`.
+**Two races remained**, found while looking for the cause of one failure of `TestLaggingNodeShipsNoWantWithoutItsCancel` under stress.
+A poll reads the status before the outbox, so a link that healed between the two left the origin's end from before the cut. The next poll now supplies the end.
+And a new epoch, which follows any append with an unknown outcome, forgot the wait. It now outlives the epoch.
+
+**Tests.** `TestCanceledWantGetsNoRunIfTheLinkHealsWithinAPoll`, `TestCanceledWantGetsNoRunAfterAnImportWithAnUnknownOutcome`,
+`TestWantThatWasCanceledDuringACutGetsNoRunDuringTheCatchUp`, `TestWantThatAwaitsItsBacklogDelaysNoLaterTaint` and `TestCanceledWantGetsNoRunBehindPagesOfInvalidations`.
 
 **Cost.** Wants wait for a catch-up, and until the next heal if that is interrupted. A change of leader ends the wait.

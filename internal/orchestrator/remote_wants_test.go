@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -139,6 +140,69 @@ func TestWantThatWasCanceledDuringACutGetsNoRunDuringTheCatchUp(t *testing.T) {
 		site.store.UpdateMirror(t, prefix)
 		advanceTime(time.Minute)
 		fleet.isShipping.Store(true)
+		hq.awaitWant(id, api.WantCanceled)
+		require.Empty(t, site.readRuns())
+	})
+}
+
+func TestCanceledWantGetsNoRunAfterAnImportWithAnUnknownOutcome(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		prefix := buildtest.NewStore(t, "hq", time.Now)
+		site.applyJobs(newJob("a"))
+		fleet.isShipping.Store(false)
+		id := hq.createWant("site/a")
+		prefix.Restore(t, hq.store.CreateBackup())
+		call(t, hq.CancelWant, api.CancelRequest{ID: id})
+		advanceTime(time.Second)
+		site.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+			results, err := commit()
+			if buildtest.HasEventType(appends, model.TypeWantCreated) {
+				return nil, api.Errorf(api.CodeOutcomeUnknown, "injected timeout")
+			}
+			return results, err
+		})
+		site.store.UpdateMirror(t, prefix)
+		advanceTime(time.Minute)
+		fleet.isShipping.Store(true)
+		hq.awaitWant(id, api.WantCanceled)
+		require.Empty(t, site.readRuns())
+	})
+}
+
+// statusHookStore calls afterStatus once, between a read of the status and its return.
+type statusHookStore struct {
+	api.Store
+	afterStatus atomic.Pointer[func()]
+}
+
+func (s *statusHookStore) Status(ctx context.Context) (api.Status, error) {
+	status, err := s.Store.Status(ctx)
+	if hook := s.afterStatus.Swap(nil); hook != nil {
+		(*hook)()
+	}
+	return status, err
+}
+
+func TestCanceledWantGetsNoRunIfTheLinkHealsWithinAPoll(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		store := &statusHookStore{Store: site.store}
+		site.settings.Store = store
+		site.restartNode()
+		hq, prefix := startRealm(t, "hq"), buildtest.NewStore(t, "hq", time.Now)
+		site.store.AddMirror("hq", true)
+		hq.mirrorRealm(site, true, nil)
+		site.applyJobs(newJob("a"))
+		site.startWorker("w", 1)
+		id := hq.createWant("site/a")
+		prefix.Restore(t, hq.store.CreateBackup())
+		call(t, hq.CancelWant, api.CancelRequest{ID: id})
+		advanceTime(time.Second)
+		store.afterStatus.Store(new(func() {
+			site.store.UpdateMirror(t, prefix)
+			site.store.RecordContact(hq.store)
+		}))
+		advanceTime(time.Minute)
+		site.mirrorWithContact(hq, nil)
 		hq.awaitWant(id, api.WantCanceled)
 		require.Empty(t, site.readRuns())
 	})

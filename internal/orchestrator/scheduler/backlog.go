@@ -18,6 +18,8 @@ type backlog struct {
 	// reached it, endVersion follows the last message, and the backlog ends when that is imported.
 	sourcePosition api.Position
 	endVersion     api.Version
+	// isSourcePositionOutdated is true if a message arrived after the status had been read. The next poll's status includes it.
+	isSourcePositionOutdated bool
 
 	// sampled is an end that the origin has reported. imported is the last one up to which every message
 	// is imported, so later messages are younger. lastGrowth is the last one that an event followed without a cut.
@@ -30,6 +32,9 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 		s.backlogs[origin] = &backlog{}
 	}
 	mirror, current := s.topology.Statuses[origin], s.backlogs[origin]
+	if current.isSourcePositionOutdated {
+		current.sourcePosition, current.isSourcePositionOutdated = mirror.SourcePosition, false
+	}
 	// The log of the origin is shorter after its restore.
 	current.sourcePosition = min(current.sourcePosition, mirror.SourcePosition)
 	if mirror.SourcePosition < current.sampled.end {
@@ -49,6 +54,7 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 	}
 	if !current.isOpen && len(messages.Events) > 0 {
 		current.isOpen, current.statePosition, current.sourcePosition, current.endVersion = true, s.state.Position, mirror.SourcePosition, 0
+		current.isSourcePositionOutdated = mirror.SourcePosition < messages.Events[len(messages.Events)-1].Position
 	}
 }
 

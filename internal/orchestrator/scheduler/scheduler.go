@@ -117,6 +117,8 @@ type Scheduler struct {
 	rebuildTimers    map[string]*rebuildTimer
 	renewalAges      map[string]time.Duration
 	lastRenewalCheck time.Duration
+	// backlogs is keyed by origin. It outlives an epoch, because it cannot be derived from the State.
+	backlogs map[string]*backlog
 	plan
 
 	environment Environment
@@ -163,8 +165,6 @@ type plan struct {
 	auditedCount   int
 	deliveryTimers map[string]deliveryTimer
 	barrier        taintBarrier
-	// backlogs is keyed by origin.
-	backlogs map[string]*backlog
 	// remoteDeadlines has the IDs of the wants with a TTL for other realms' partitions.
 	remoteDeadlines keyedHeap[time.Time]
 	// loggedTaintConflict is the last repeated conflict of a taint that was logged.
@@ -190,7 +190,7 @@ type retry struct {
 // New returns a Scheduler that observes state until Close.
 func New(config Config, state *model.State) *Scheduler {
 	s := &Scheduler{config: config.WithDefaults(), state: state, retries: make(map[model.Key]retry), decided: make(map[model.Key]bool)}
-	s.rebuildTimers = make(map[string]*rebuildTimer)
+	s.rebuildTimers, s.backlogs = make(map[string]*rebuildTimer), make(map[string]*backlog)
 	s.resetPlan(0)
 	state.SetObserver(s.markDirty)
 	return s
@@ -321,7 +321,6 @@ func (s *Scheduler) resetPlan(now time.Duration) {
 		comparedCatalogs: make(map[string]model.ImportCursor),
 		audits:           make(map[string]*audit),
 		deliveryTimers:   make(map[string]deliveryTimer),
-		backlogs:         make(map[string]*backlog),
 		remoteDeadlines:  keyedHeap[time.Time]{compare: time.Time.Compare},
 
 		jobsWithInvalidTimes: make(map[string]bool),
