@@ -56,6 +56,28 @@ func TestHTTPEndpointIsNotDialedAgainWhileItsNodeIsReady(t *testing.T) {
 	require.Equal(t, initialCount, countConnectionsAfterProbes())
 }
 
+func TestHTTPEndpointIsNotDialedAgainWithDefaultRetries(t *testing.T) {
+	t.Parallel()
+	realm := startFakeRealm(t, "site", nil)
+	follower := realm.nodes[1]
+	connection := openClient(t, client.Config{Endpoints: []string{realm.members[1].HTTPAddress}, DisableDiscovery: true})
+	waitForNode(t, connection, "node-1")
+	countConnectionsAfterProbes := func() int64 {
+		// An idle client sends no probe, so its first one follows an idle period.
+		time.Sleep(2 * time.Second)
+		expectedCount := follower.statusCallCount.Load() + 2
+		require.Eventually(t, func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, _ = connection.ReadEvents(ctx, api.ReadEventsRequest{})
+			return follower.statusCallCount.Load() >= expectedCount
+		}, time.Minute, 10*time.Millisecond)
+		return follower.httpConnectionCount.Load()
+	}
+	initialCount := countConnectionsAfterProbes()
+	require.Equal(t, initialCount, countConnectionsAfterProbes())
+}
+
 func TestInvalidConfigurationsAreRefused(t *testing.T) {
 	for _, config := range []client.Config{
 		{},

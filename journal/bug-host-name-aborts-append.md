@@ -16,8 +16,8 @@ arrive.
 
 ## Test
 
-`TestBusyConnectionIsLeftOnlyForAnotherMember` and `TestNodeIsNotSilentWhileALargeAppendArrives` in `client`. They replace a test of a
-whole upload, which failed without either part but also depended on the load of the host.
+`TestBusyConnectionIsLeftOnlyForAnotherMember` and `TestNodeIsNotSilentWhileALargeAppendArrives` in `client`. `TestSlowAppendStaysOnItsConnection` checks a
+whole upload, and fails without either part. It was once removed for depending on the load of the host, and passed 64 of 64 runs at a load average of 130 on its return.
 
 ## Cost
 
