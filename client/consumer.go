@@ -49,6 +49,21 @@ type savedCursor struct {
 type saveMetadata struct {
 	// CreatedAt is a lower bound of the realm time at which its process was alive.
 	CreatedAt time.Time `json:"created_at,omitzero"`
+	// Node is the node from which CreatedAt was read.
+	Node string `json:"node,omitempty"`
+}
+
+func newSaveMetadata(status api.Status) saveMetadata {
+	return saveMetadata{CreatedAt: status.Clock.Time, Node: status.Node}
+}
+
+// isAfter reports whether m is certainly the later reading of the realm clock.
+func (m saveMetadata) isAfter(other saveMetadata) bool {
+	margin := overlapMargin
+	if m.Node != "" && m.Node == other.Node {
+		margin = 0
+	}
+	return !other.CreatedAt.IsZero() && m.CreatedAt.After(other.CreatedAt.Add(margin))
 }
 
 func (s savedCursor) hasSameSelection(other savedCursor) bool {
@@ -72,8 +87,8 @@ type Consumer struct {
 	request api.ReadEventsRequest
 	// scanStart describes the start that the caller has given.
 	scanStart string
-	// openedAt is the realm time at openedLocally. It is zero if the node reports none.
-	openedAt, openedLocally time.Time
+	// opened is the realm time in OpenConsumer. Its CreatedAt is zero if the node reports none.
+	opened saveMetadata
 
 	tracker      tokenTracker
 	acknowledged atomic.Pointer[processedEvent]
@@ -127,7 +142,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 	}
 	c := &Consumer{
 		store: store, stream: status.Realm + "/" + api.ConsumerStreamPrefix + name, request: request,
-		openedAt: status.Clock.Time, openedLocally: time.Now(), scanStart: fmt.Sprint(request.After, " ", request.Token),
+		opened: newSaveMetadata(status), scanStart: fmt.Sprint(request.After, " ", request.Token),
 		saved: savedCursor{
 			processedEvent: processedEvent{Cursor: request.After}, Realm: request.Realm, Since: request.Filter.Since,
 			StreamPrefix: request.Filter.StreamPrefix, Types: slices.Sorted(slices.Values(request.Filter.Types)),
@@ -241,13 +256,16 @@ func (c *Consumer) buildInitialSave() savedCursor {
 }
 
 // ReadPages is api.ReplayPages from the cursor that OpenConsumer loaded. It also
-// ends if the cursor can no longer be saved.
+// ends if the cursor can no longer be saved, and before the first event at or after Filter.Until.
 func (c *Consumer) ReadPages(ctx context.Context) iter.Seq2[api.EventPage, error] {
 	return func(yield func(api.EventPage, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(c.saving, cancel)()
-		for page, err := range api.ReplayPages(ctx, c.store, c.request) {
+		// In a filtered copy, a newly exported event can follow later ones. The node would skip those, and so would the cursor.
+		request, until := c.request, c.request.Filter.Until
+		request.Filter.Until = time.Time{}
+		for page, err := range api.ReplayPages(ctx, c.store, request) {
 			if err != nil && c.saving.Err() != nil {
 				err = context.Cause(c.saving)
 			}
@@ -255,6 +273,14 @@ func (c *Consumer) ReadPages(ctx context.Context) iter.Seq2[api.EventPage, error
 			if err == nil {
 				c.tracker.addPage(&page)
 				c.recordScan(&page)
+			}
+			if end := slices.IndexFunc(page.Events, func(event api.Event) bool { return !until.IsZero() && !event.Time.Before(until) }); end >= 0 {
+				if end > 0 {
+					last := page.Events[end-1]
+					page.Events, page.Cursor, page.History, page.Token, page.End = page.Events[:end], last.Cursor, last.History, "", true
+					yield(page, err)
+				}
+				return
 			}
 			if !yield(page, err) {
 				return
@@ -334,9 +360,13 @@ func (c *Consumer) appendSave(ctx context.Context, save pendingSave) error {
 		return err
 	}
 	var metadata []byte
-	if !c.openedAt.IsZero() && !save.isScan {
+	if !c.opened.CreatedAt.IsZero() && !save.isScan {
+		status, err := c.store.Status(ctx)
+		if err != nil {
+			return err
+		}
 		// A retry may differ in its metadata.
-		metadata, _ = json.Marshal(saveMetadata{c.openedAt.Add(time.Since(c.openedLocally))}) // A realm time is valid.
+		metadata, _ = json.Marshal(newSaveMetadata(status)) // A realm time is valid.
 	}
 	results, err := c.store.Append(ctx, api.StreamAppend{
 		Stream: c.stream, ExpectedVersion: c.version, ExpectedHistory: c.history,
@@ -357,7 +387,7 @@ func (c *Consumer) skipLateSave(ctx context.Context) error {
 			return err
 		}
 		late, version := last.value, last.version
-		isOverlapping := !c.openedAt.IsZero() && last.metadata.CreatedAt.After(c.openedAt.Add(overlapMargin))
+		isOverlapping := last.metadata.isAfter(c.opened)
 		skipsNoEvent := late.hasSameSelection(c.saved) && (c.hasStoredCursor || late.Cursor >= c.saved.Cursor) && !late.Since.Before(c.saved.Since)
 		if version == c.version+1 && skipsNoEvent && !isOverlapping {
 			c.version = version

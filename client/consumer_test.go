@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -284,6 +285,53 @@ func (s clockedStore) Status(ctx context.Context) (api.Status, error) {
 	return status, err
 }
 
+// nodeStore is a clockedStore that a node with the given name serves.
+type nodeStore struct {
+	api.Store
+	node string
+}
+
+func (s nodeStore) Status(ctx context.Context) (api.Status, error) {
+	status, err := clockedStore{s.Store}.Status(ctx)
+	status.Node = s.node
+	return status, err
+}
+
+// runOverlappingConsumers lets the consumer of firstNode save 1 ms after that of secondNode has started, and returns the error of the second.
+func (f consumerFixture) runOverlappingConsumers(t *testing.T, firstNode, secondNode string) error {
+	first, err := client.OpenConsumer(t.Context(), nodeStore{f.store, firstNode}, "warehouse", selectReadings())
+	require.NoError(t, err)
+	second, err := client.OpenConsumer(t.Context(), nodeStore{f.store, secondNode}, "warehouse", selectReadings())
+	require.NoError(t, err)
+	time.Sleep(time.Millisecond)
+	first.Acknowledge(api.Event{Cursor: 1})
+	require.NoError(t, first.Close())
+	second.Acknowledge(api.Event{Cursor: 1})
+	return second.Close()
+}
+
+func TestOneOfTwoConsumersOfOneNodeStopsAfterAnyOverlap(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		require.ErrorContains(t, f.runOverlappingConsumers(t, "a", "a"), "one process at a time")
+	})
+}
+
+func TestLateSaveOfAPredecessorOfTheSameNodeStopsNoConsumer(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		openConsumer := func() *testConsumer {
+			opened, err := client.OpenConsumer(t.Context(), nodeStore{f.store, "a"}, "warehouse", selectReadings())
+			require.NoError(t, err)
+			return &testConsumer{Consumer: opened, events: []api.Event{{Cursor: 1}}}
+		}
+		commitLateSave := f.killDuringSave(openConsumer())
+		second := openConsumer()
+		time.Sleep(time.Millisecond)
+		commitLateSave()
+		second.acknowledgeNext()
+		require.NoError(t, second.Close())
+	})
+}
+
 func TestConsumerStopsAfterOneSaveThatWasMadeSinceItsStart(t *testing.T) {
 	for _, isOverlapping := range []bool{false, true} {
 		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
@@ -310,6 +358,53 @@ func TestConsumerStopsAfterOneSaveThatWasMadeSinceItsStart(t *testing.T) {
 			require.Equal(t, isOverlapping, second.Close() != nil)
 		})
 	}
+}
+
+// lateExportStore gives the event "late" an earlier time than its predecessors, as a filtered copy does after a new export.
+type lateExportStore struct {
+	api.Store
+	lateTime time.Time
+}
+
+func (s lateExportStore) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	until := request.Filter.Until
+	if until.Unix() > 0 {
+		request.Filter.Until = time.Time{}
+	}
+	page, err := s.Store.ReadEvents(ctx, request)
+	for index := range page.Events {
+		if page.Events[index].ID == "late" {
+			page.Events[index].Time = s.lateTime
+		}
+	}
+	page.Events = slices.DeleteFunc(page.Events, func(event api.Event) bool { return !until.IsZero() && !event.Time.Before(until) })
+	return page, err
+}
+
+func TestConsumerWithUntilSkipsNoEventBeforeALateExport(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		store := lateExportStore{f.store, time.Now()}
+		f.appendReadings("early")
+		time.Sleep(time.Hour)
+		f.appendReadings("recent", "late")
+		var receivedIDs []string
+		for _, age := range []time.Duration{time.Minute, time.Hour / 2, 2 * time.Hour} {
+			request := selectReadings()
+			request.Realm, request.Filter.Until = "hq", store.lateTime.Add(age)
+			consumer, err := client.OpenConsumer(t.Context(), store, "warehouse", request)
+			require.NoError(t, err)
+			for page, err := range consumer.ReadPages(t.Context()) {
+				require.NoError(t, err)
+				for _, event := range page.Events {
+					require.Less(t, event.Time, request.Filter.Until)
+					receivedIDs = append(receivedIDs, event.ID)
+					consumer.Acknowledge(event)
+				}
+			}
+			require.NoError(t, consumer.Close())
+		}
+		require.Equal(t, []string{"early", "recent", "late"}, receivedIDs)
+	})
 }
 
 // filteredCopyStore refuses a position with a history, as a restored site does for its filtered copy.

@@ -22,3 +22,14 @@ run would then append an event, and could deliver none while the realm refuses a
 ## Cost
 
 About 50 bytes of metadata per save.
+
+## Overlaps below one second
+
+The margin of 1 s covers the difference between the clocks of two nodes, but it also applied when both processes used one node, as two
+clients with default settings do. A save now names the node whose clock it has read, and reads that clock anew instead of extrapolating it. Two readings
+of one node are compared without a margin. That costs one status request per save, so at most one a second.
+`TestOneOfTwoConsumersOfOneNodeStopsAfterAnyOverlap` failed before, and `TestLateSaveOfAPredecessorOfTheSameNodeStopsNoConsumer` guards the other side.
+
+Still open for two different nodes. A start leaves no trace in the log, so only clocks can order it against a save. Log positions were
+considered: they are equal if nothing was appended in between. Stopping in every ambiguous case would stop a lone successor after a change of leader,
+which is when saves commit late. No event is lost either way.
