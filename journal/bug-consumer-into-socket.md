@@ -19,3 +19,9 @@ so it errs toward a later acknowledgement. For TCP it covers only the bytes that
 ## Cost
 
 A consumer that writes to a socket exits 250 ms later.
+
+## TCP
+
+The other host's kernel acknowledges bytes that no program has read, so a consumer still skipped events there. Nothing on this host shows what the reader has taken.
+Waiting for an orderly close would work for a run that ends, but would never save under `--follow`. So a network socket is refused before anything is printed.
+`TestConsumerRefusesToPrintIntoATCPSocket` failed before. A service that gives the command a TCP connection as its output needs a pipe in between.

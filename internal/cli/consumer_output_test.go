@@ -2,6 +2,7 @@ package cli
 
 import (
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -45,6 +46,22 @@ func TestConsumerAcknowledgesOnlyWhatTheReaderOfASocketHasRead(t *testing.T) {
 		require.Equal(t, isRead, err == nil, err)
 		_, _ = reader.Close(), writer.Close()
 	}
+}
+
+func TestConsumerRefusesToPrintIntoATCPSocket(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	// The connection is never accepted, so no program reads it.
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	file, err := connection.(*net.TCPConn).File()
+	require.NoError(t, err)
+	defer file.Close()
+	acknowledged, err := printOneEvent(t, file, func() {})
+	require.Zero(t, acknowledged)
+	require.ErrorContains(t, err, "network socket")
 }
 
 func TestConsumerAcknowledgesOnlyWhatItHasSyncedToAFile(t *testing.T) {

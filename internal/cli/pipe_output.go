@@ -24,6 +24,17 @@ const (
 var errPipeClosed = errors.New("the reader has closed the pipe, so the consumer will print its last events again; " +
 	"read the output until EOF, and use --limit instead of head to consume a fixed count")
 
+var errNetworkOutput = errors.New("standard output is a network socket, which does not show what its reader has read, so the consumer could skip events; " +
+	"write to a file, a pipe or a Unix socket, or run the command on the reader's host")
+
+func isNetworkSocket(output io.Writer) bool {
+	if !hasFileType(output, os.ModeSocket) {
+		return false
+	}
+	domain, err := unix.GetsockoptInt(int(output.(*os.File).Fd()), unix.SOL_SOCKET, unix.SO_DOMAIN)
+	return err != nil || domain != unix.AF_UNIX
+}
+
 // pipeOutput delays the acknowledgements of a consumer that prints into a pipe or a socket.
 //
 // A write only fills the pipe's buffer, and a reader such as head reads more than it uses

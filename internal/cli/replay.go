@@ -121,6 +121,9 @@ func newTimeParser(target *time.Time) func(string) error {
 
 // printConsumer acknowledges events once they are written and, in a regular file, synced, or once the reader of a pipe or a socket has taken them.
 func (p *eventPrinter) printConsumer(ctx context.Context, pages iter.Seq2[api.EventPage, error], acknowledge func(api.Event)) error {
+	if isNetworkSocket(p.command.OutOrStdout()) {
+		return errNetworkOutput
+	}
 	pipe := startPipeOutput(ctx, p.command.OutOrStdout(), acknowledge)
 	if pipe == nil {
 		return p.printReplay(pages, func(lastEvent api.Event) error {
