@@ -34,3 +34,16 @@ none is its own line under another ID. With `--overlap skip` it is then refused 
 `TestConcurrentImportsIntoAContendedStreamStoreEachLineOnce` and `TestImportOfAGrowingFileIsRefusedIfItsStreamNeverRests` show that.
 Without that flag the last attempt stays unconditional, so that a file can be imported into a stream that never rests.
 No fix was found for a user without a read grant: a condition needs the exact version, and a refusal would stop all such importers.
+
+## Without a read grant
+
+An import whose first new line gets no condition now waits for the other imports of the same file on its host. The lock is the name of an abstract Unix socket, from
+the file's device and inode, so it cannot block the file's writer, and ends with its process. `TestConcurrentImportsOfOneFileWithoutAReadGrantStoreEachLineOnce` failed before.
+An import that had to wait reads the file once more.
+
+Still open for two copies of a file, two hosts or network namespaces, and the late append of a killed run. What was examined:
+
+- Learning the version from an append without events. That needs a read grant too.
+- Guessing the version from the end of the previous import. That fails after each rotation, and with any other writer.
+- Revealing the version to writers. The first release promises that a conflict does not.
+- An ID that both imports share. An append cannot require that an ID is absent without storing it, and a shared ID drops the first line of another file that starts alike.

@@ -84,15 +84,21 @@ func Import(ctx context.Context, store Appender, input io.Reader, options Option
 	if !slices.Contains([]Overlap{"", OverlapSkip, OverlapAppend}, options.Overlap) {
 		return Summary{}, api.Errorf(api.CodeInvalidArgument, "--overlap %.80q must be %s or %s", options.Overlap, OverlapSkip, OverlapAppend)
 	}
+	lock := newInputLock(input, options.Stream)
+	defer lock.release()
 	for attempt, appendedCount := 1, 0; ; attempt++ {
 		source := &source{input: input, codec: codec, options: options}
-		summary, err := importSource(ctx, store, source, attempt <= maxConditionalAttempts)
+		summary, err := importSource(ctx, store, source, attempt <= maxConditionalAttempts, lock.tryAcquire())
 		// This attempt has counted the events of the earlier ones as duplicates.
 		summary.AppendedCount, summary.DuplicateCount = summary.AppendedCount+appendedCount, max(summary.DuplicateCount-appendedCount, 0)
-		if !errors.Is(err, errAnchorOutdated) {
+		switch {
+		case errors.Is(err, errLockRequired):
+			if err := lock.acquire(ctx); err != nil {
+				return summary, err
+			}
+		case !errors.Is(err, errAnchorOutdated):
 			return summary, err
-		}
-		if attempt == maxConditionalAttempts && options.Overlap == OverlapSkip {
+		case attempt == maxConditionalAttempts && options.Overlap == OverlapSkip:
 			return summary, api.Errorf(api.CodeFailedPrecondition, "other writers keep changing the stream of the first new line, "+
 				"so a concurrent import of this file cannot be ruled out; repeat the import, or give the lines IDs")
 		}
@@ -110,7 +116,8 @@ const maxConditionalAttempts = 3
 var errAnchorOutdated = errors.New("the stream has changed since the search for earlier imports")
 
 // importSource is one attempt of Import. With isConditional, it may return errAnchorOutdated, and has then stopped reading the input.
-func importSource(ctx context.Context, store Appender, source *source, isConditional bool) (Summary, error) {
+// Without hasLock, it returns errLockRequired instead of appending an anchor without a condition.
+func importSource(ctx context.Context, store Appender, source *source, isConditional, hasLock bool) (Summary, error) {
 	totalCount, err := source.checkIfSeekable(ctx, store)
 	if err != nil {
 		return Summary{}, err
@@ -119,6 +126,9 @@ func importSource(ctx context.Context, store Appender, source *source, isConditi
 	if version := source.anchorVersion; !isConditional || options.ExpectedVersion >= api.NoStream ||
 		options.ExpectedVersion == api.StreamExists && version != nil && *version == api.NoStream {
 		source.anchorVersion = nil
+	}
+	if !hasLock && source.hasNewAnchor && source.anchorVersion == nil && options.ExpectedVersion < api.NoStream {
+		return Summary{}, errLockRequired
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -134,6 +144,9 @@ func importSource(ctx context.Context, store Appender, source *source, isConditi
 		_, err = store.Append(ctx, api.StreamAppend{Stream: options.Stream, ExpectedVersion: options.ExpectedVersion})
 	case api.CodeOf(err) == api.CodeEventIDConflict && source.parts != nil && source.parts[0].idPrefix != "":
 		err = fmt.Errorf("%w; an edit of the file changes the IDs of the lines without one, so also remove those that are stored", err)
+	}
+	if err == nil && source.hasUnfinishedLine {
+		err = errUnfinishedLine
 	}
 	return sink.summary, err
 }

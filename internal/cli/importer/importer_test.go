@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -215,7 +216,7 @@ func TestConcurrentImportsIntoAContendedStreamStoreEachLineOnce(t *testing.T) {
 
 func TestImportOfAGrowingFileIsRefusedIfItsStreamNeverRests(t *testing.T) {
 	f := newLogFixture(t)
-	_, err := Import(t.Context(), contendedStore{f.store}, strings.NewReader("1"), logOptions)
+	_, err := Import(t.Context(), contendedStore{f.store}, strings.NewReader("1\n"), logOptions)
 	require.ErrorContains(t, err, "give the lines IDs")
 	require.Empty(t, f.readStream())
 }
@@ -231,7 +232,72 @@ func (s writeOnlyStore) Append(ctx context.Context, appends ...api.StreamAppend)
 	return results, err
 }
 
-func TestKnownIssueConcurrentImportsWithoutAReadGrantStoreEachLineOnce(t *testing.T) {
+func TestConcurrentImportsOfOneFileWithoutAReadGrantStoreEachLineOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newLogFixture(t)
+		importFile := func() error {
+			file, err := os.Open(f.path)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			_, err = Import(t.Context(), writeOnlyStore{f.store}, file, logOptions)
+			return err
+		}
+		f.writeFile(formatNumbers(0, 100))
+		secondError := make(chan error, 1)
+		f.runBeforeAppend("T", func() {
+			f.writeFile(formatNumbers(0, 200))
+			go func() { secondError <- importFile() }()
+			time.Sleep(time.Minute)
+		})
+		require.NoError(t, importFile())
+		require.NoError(t, <-secondError)
+		require.Equal(t, formatNumbers(0, 200), f.readStream())
+	})
+}
+
+func TestUnfinishedLastLineOfAGrowingFileIsNotStored(t *testing.T) {
+	for format, text := range map[Format]string{FormatRaw: "10\n21", FormatCSV: "zone,level\n1,10\n2,21"} {
+		f, options := newLogFixture(t), logOptions
+		options.Format = format
+		_, err := Import(t.Context(), f.store, strings.NewReader(text), options)
+		require.ErrorContains(t, err, "no line end")
+		require.Equal(t, 1, strings.Count(f.readStream(), "\n"))
+		require.NotContains(t, f.readStream(), "21")
+		summary, err := Import(t.Context(), f.store, strings.NewReader(text+".5\r\n"), options)
+		require.NoError(t, err)
+		require.Equal(t, Summary{AppendedCount: 1, DuplicateCount: 1, TotalCount: 2}, summary)
+		require.Contains(t, f.readStream(), "21.5")
+	}
+	// The last byte of any other JSON value shows that it is complete.
+	_, err := Import(t.Context(), newLogFixture(t).store, strings.NewReader(`{"level":21}`), logOptions)
+	require.NoError(t, err)
+}
+
+func TestLastLineWithoutALineEndIsStoredOnceItsWriterHasClosedTheFile(t *testing.T) {
+	f, options := newLogFixture(t), logOptions
+	options.Overlap, options.Fields.ID, options.Format = "", []string{"zone"}, FormatCSV
+	importFile := func() error {
+		file, err := os.Open(f.path)
+		require.NoError(t, err)
+		defer file.Close()
+		_, err = Import(t.Context(), f.store, file, options)
+		return err
+	}
+	writer, err := os.Create(f.path)
+	require.NoError(t, err)
+	_, err = writer.WriteString("zone,level\n1,10\n2,21")
+	require.NoError(t, err)
+	require.ErrorContains(t, importFile(), "no line end")
+	_, err = writer.WriteString(".5")
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	require.NoError(t, importFile())
+	require.Equal(t, `{"zone":"1","level":"10"}`+"\n"+`{"zone":"2","level":"21.5"}`+"\n", f.readStream())
+}
+
+func TestKnownIssueConcurrentImportsOfTwoCopiesWithoutAReadGrantStoreEachLineOnce(t *testing.T) {
 	f := newLogFixture(t)
 	f.runBeforeAppend("T", func() {
 		f.writeFile(formatNumbers(0, 200))

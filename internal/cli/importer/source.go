@@ -54,6 +54,10 @@ type source struct {
 	start int64
 	// anchorVersion, unless it is nil, is the version that the stream of the last part's anchor must still have.
 	anchorVersion *api.Version
+	// hasNewAnchor is true if no earlier import has stored that anchor, and a concurrent one would duplicate it.
+	hasNewAnchor bool
+	// hasUnfinishedLine is true if a finishedLineReader has withheld the last line.
+	hasUnfinishedLine bool
 }
 
 // checkIfSeekable reads a seekable input, sets parts, rewinds and returns the count of events.
@@ -77,7 +81,11 @@ func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, erro
 		eventCount int
 		derivesIDs bool
 	)
-	s.input = search.newSearchReader(ctx, io.TeeReader(file, &checksums))
+	finishedLines := &finishedLineReader{input: file, format: s.options.Format}
+	if s.options.Overlap == OverlapSkip || isOpenForWriting(file) {
+		s.input = finishedLines
+	}
+	s.input = search.newSearchReader(ctx, io.TeeReader(s.input, &checksums))
 	s.parts = []filePrefix{{eventIndex: math.MaxInt, idPrefix: derivedIDPrefix}}
 	err = s.readRecords(func(record record, _ bool) error {
 		buffer = event.EncodeAppends(buffer[:0], []api.StreamAppend{{Stream: record.stream, Events: []api.NewEvent{record.event}}})
@@ -95,6 +103,7 @@ func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, erro
 	if err != nil {
 		return 0, err
 	}
+	s.hasUnfinishedLine = finishedLines.hasUnfinishedLine()
 	if s.parts, err = search.selectParts(ctx, s.options.Overlap); err != nil {
 		return 0, err
 	}
@@ -104,7 +113,7 @@ func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, erro
 		}
 	}
 	if s.options.Overlap != OverlapAppend {
-		s.anchorVersion = search.findAnchorVersion()
+		s.anchorVersion, s.hasNewAnchor = search.findAnchorVersion(), search.anchor != nil
 	}
 	// Lines that are added from now on are not in the digest, and belong to the next import.
 	s.input = checksums.newVerifyingReader(file)
