@@ -76,7 +76,11 @@ func (r *readCall) applyMetadata(stream string, metadata streamMetadata) (api.Ve
 	if metadata.MaxAgeSeconds == 0 {
 		return first, nil
 	}
-	cutoff := time.Now().Add(-time.Duration(min(metadata.MaxAgeSeconds, maxAgeSecondsLimit)) * time.Second)
+	node, err := r.backend.BriefStatus(r.ctx)
+	if err != nil {
+		return 0, err
+	}
+	cutoff := node.Clock.Time.Add(-time.Duration(min(metadata.MaxAgeSeconds, maxAgeSecondsLimit)) * time.Second)
 	return r.findFirstSince(stream, first, end.LastVersion+1, cutoff)
 }
 
