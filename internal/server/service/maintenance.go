@@ -4,19 +4,33 @@ import (
 	"context"
 	"io"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/shipping"
 	"github.com/kolvana/realmlog/internal/store"
 )
 
+// MaxConcurrentBackups bounds the memory of the backups of one node, each of which holds a chunk until its client has read it.
+const MaxConcurrentBackups = 64
+
 // NewMaintenance returns the api.Maintenance of a node.
 func NewMaintenance(local *store.Store, shipper *shipping.Shipper) api.Maintenance {
-	return maintenance{Store: local, shipper: shipper}
+	return maintenance{Store: local, shipper: shipper, backupSlots: semaphore.NewWeighted(MaxConcurrentBackups)}
 }
 
 type maintenance struct {
 	*store.Store
-	shipper *shipping.Shipper
+	shipper     *shipping.Shipper
+	backupSlots *semaphore.Weighted
+}
+
+func (m maintenance) Backup(ctx context.Context, request api.BackupRequest, output io.Writer) error {
+	if !m.backupSlots.TryAcquire(1) {
+		return api.Errorf(api.CodeOverloaded, "this node is already sending %d backups; end those whose clients no longer read, or use another node", MaxConcurrentBackups)
+	}
+	defer m.backupSlots.Release(1)
+	return m.Store.Backup(ctx, request, output)
 }
 
 func (m maintenance) Restore(ctx context.Context, request api.RestoreRequest, input io.Reader) (api.Incarnation, error) {
