@@ -14,3 +14,10 @@ rejected, because one forgotten epoch or disk version would mark a node of the n
 **Test.** `TestRealmIsRestoredAfterItsDisksWereEmptiedWhileSomeNodesRan`.
 
 **Cost.** Such a node closes its ports once, for 10 to 40 ms in six runs.
+
+## The test with survivors that keep running
+
+The test once failed now and then, and was narrowed to restarted survivors. With the full scenario back, twelve probes showed two causes, neither of which loses data.
+A survivor that still leads copies its log to the empty nodes, so the realm lives on or a node has an entry, and the restore is rightly refused.
+And the test restarted the nodes that had left in a fixed order, although each waits for an answer from all the others; a real process restarts at once.
+The test now has running followers, a former leader and a leader, and restarts whichever node has left.

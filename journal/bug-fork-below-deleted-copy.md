@@ -11,4 +11,4 @@ and refused `fork resolve`.
 
 **Test.** `TestForkWithinTheDeletedPartOfAFilteredCopyIsReported`.
 
-**Cost.** None measured. The resolution fetches the copy from the start, and a site still deletes its filtered copy whether or not headquarters has archived those events.
+**Cost.** None measured. The resolution fetches the copy from the start.

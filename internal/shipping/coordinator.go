@@ -95,6 +95,11 @@ func (c *coordinator) step(ctx context.Context, now time.Time) time.Time {
 	if sampleDue {
 		c.sampleStatus(now)
 	}
+	for carried := range view.Links() {
+		for _, offer := range carried.Offers {
+			c.store.ObserveArchivedPrefix(offer.Origin, offer.Archived)
+		}
+	}
 	c.publishReport(now, view, sampleDue)
 
 	next := notify.NextTick(c.publishedAt, plan.ReportInterval)

@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/background"
 	"github.com/kolvana/realmlog/internal/base/notify"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/mirroring"
@@ -55,6 +56,12 @@ func (h *linkHandler) Advertise(carried *link.Link) plan.Advertisement {
 	advertisement.Incarnation, advertisement.ReadsThroughUplink = h.incarnation, h.store.View().ReadsThroughUplink()
 	if origin, _ := h.store.Origin(carried.ID.Realm); advertisement.Confirmed > 0 {
 		advertisement.Archived = h.store.View().ArchivedLog(origin.LogName()).Mark
+	}
+	if !carried.ID.Dialed {
+		for index := range advertisement.Offers {
+			offer := &advertisement.Offers[index]
+			offer.Archived = h.store.FindArchivedPrefix(offer.Origin, history.DeriveID(h.incarnation))
+		}
 	}
 	if advertisement.MirrorEnd > 0 && h.policy.IsUpstream(carried.ID.Realm) {
 		// After another error, resolveSource fails too.

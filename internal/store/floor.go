@@ -59,7 +59,7 @@ func (s *Store) runFileDeletion(ctx context.Context) error {
 
 // runFloorWriter keeps the logs that have a floor within the budget while this node leads.
 func (s *Store) runFloorWriter(ctx context.Context) error {
-	planner := machine.FloorPlanner{MaxBytes: s.config.Retention.MaxBytes, MaxAge: s.config.Retention.MaxAge}
+	planner := machine.FloorPlanner{MaxBytes: s.config.Retention.MaxBytes, MaxAge: s.config.Retention.MaxAge, FindArchivedPrefix: s.archivedPrefixes.findPrefix}
 	planner.MeasureExcess = func() int64 { return s.config.Retention.computeExcessBytes(s.measureLogs()) }
 	planner.MeasureLog = func(log machine.Log) int64 {
 		if log.History == nil {

@@ -119,39 +119,6 @@ func TestSalvageOfACopiedDirectoryHasItsMirrors(t *testing.T) {
 	require.Equal(t, machinetest.UsePositionCursors(expected), machinetest.UsePositionCursors(target.replay(api.ReadEventsRequest{Realm: "site"})))
 }
 
-func TestRealmIsRestoredAfterItsDisksWereEmptiedWhileSomeNodesRan(t *testing.T) {
-	t.Parallel()
-	realm := startRealm(t, nil)
-	survivors, emptied := realm.nodes[:2], realm.nodes[2:]
-	survivors[0].appendEvent("hq/orders", "first")
-	data := survivors[0].takeBackup(api.BackupRequest{})
-	replaceDisks := func(nodes []*testNode) {
-		for _, node := range nodes {
-			require.NoError(t, node.shutDown())
-		}
-		for _, node := range nodes {
-			node.disk = vfs.NewMemory()
-			node.start()
-		}
-	}
-	// A survivor that still leads would copy its log to the empty nodes.
-	realm.leaveOnlySurvivor(survivors[0], survivors[0].disk)
-	survivors[1].start()
-	replaceDisks(emptied)
-	for _, node := range emptied {
-		waitUntil(t, "an empty node joins the realm", func() bool { return node.Consensus().Status().Bootstrapped })
-	}
-	replaceDisks(survivors)
-	for _, node := range emptied {
-		waitUntil(t, "an empty node leaves the realm", func() bool { return node.lifetime.Err() != nil })
-		require.ErrorIs(t, node.shutDown(), ErrAbandoned)
-		node.start()
-	}
-	_, err := survivors[0].restoreBackup(data)
-	require.NoError(t, err)
-	require.True(t, emptied[0].appendEvent("hq/orders", "first").Duplicate)
-}
-
 func TestSalvageRebuildsTheMergedOrder(t *testing.T) {
 	t.Parallel()
 	for _, losesRaftState := range []bool{false, true} {

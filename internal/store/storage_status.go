@@ -103,7 +103,7 @@ func (s *Store) recordUsage(usedBytes int64, deletionErr error) {
 }
 
 func (s *Store) listStoredLogs(view *machine.View) (logs []api.StoredLog) {
-	own := api.StoredLog{Name: s.config.Realm, FirstLocalPosition: 1, ArchivedPosition: max(view.ArchivedLog(s.config.Realm).Mark.Position, view.UpstreamArchivedMark().Position)}
+	own := api.StoredLog{Name: s.config.Realm, FirstLocalPosition: 1, ArchivedPosition: view.FindOwnArchivedEnd()}
 	if last, isAbsent := s.OwnLog().FindExtentEnd(1); isAbsent {
 		own.FirstLocalPosition = last + 1
 	}

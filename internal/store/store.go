@@ -80,6 +80,8 @@ type Store struct {
 	upstreamMark atomic.Pointer[event.Mark]
 	uplink       atomic.Pointer[Uplink]
 
+	archivedPrefixes archivedPrefixes
+
 	floorError, fileDeletionError atomic.Pointer[error]
 
 	ownDirectory, mergeDirectory openDirectory

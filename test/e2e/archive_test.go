@@ -86,17 +86,20 @@ func TestNothingIsDeletedWhileTheArchiveIsUnreachable(t *testing.T) {
 	server.SetFault(throttleRequest)
 	local.Kill("hq-1")
 	local.Restart("hq-1")
-	before := findStoredLog(local.WaitForStatus("hq-1", func(status api.Status) bool { return status.Ready }), placedSite)
+	// After this commit the node has applied every release that it verified before the fault.
+	newRecordingWriter(t, local.Fleet, "hq").appendEvents(1)
+	before := findStoredLog(local.FetchStatus("hq-1"), placedSite)
 	require.Greater(t, before.FirstLocalPosition, api.Position(1))
-	local.WaitForStatus("hq-1", func(status api.Status) bool { return status.Storage.ArchiveError != "" })
 
-	local.writer.appendEvents(budgetEvents / 2)
+	// The events that the archive lacks exceed the budget by themselves.
+	local.writer.appendEvents(budgetEvents + budgetEvents/8)
 	end := local.WaitForMirror("hq", placedSite)
 	status := local.WaitForStatus("hq-1", func(status api.Status) bool {
-		return status.Storage.Blocker != "" && status.Storage.UsedBytes > store.MinRetentionBytes
+		return status.Storage.ArchiveError != "" && status.Storage.Blocker != "" && status.Storage.UsedBytes > store.MinRetentionBytes
 	})
 	kept := findStoredLog(status, placedSite)
-	require.Less(t, kept.FirstLocalPosition, before.FirstLocalPosition+budgetEvents/4)
+	require.Equal(t, before.FirstLocalPosition, kept.FirstLocalPosition)
+	require.LessOrEqual(t, kept.FirstLocalPosition, kept.ArchivedPosition+1)
 	require.EqualValues(t, budgetEvents+1, kept.ArchivedPosition)
 	require.Contains(t, local.requireSuccess("hq", "status"), "ALARM: hq-1 cannot write to the archive")
 	position := kept.FirstLocalPosition - 1

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 var (
@@ -32,7 +33,7 @@ func TestMessagesSurviveEncodingAndNewerOnesAreRefused(t *testing.T) {
 		if version >= format.V2 {
 			expected.Pacing = PacingReport{UsedPercent: 30, AllowedPercent: 40}
 			link := &expected.Links[0]
-			link.History, link.Unverified, link.RejectsHistory, link.Offers = 1<<63, true, true, []Offer{{Origin: "site", Conflicts: true}}
+			link.History, link.Unverified, link.RejectsHistory, link.Offers = 1<<63, true, true, []Offer{{Origin: "site", Conflicts: true, Archived: history.Prefix{History: 1 << 62, End: 5}}}
 			expectedAdvertisement.MirrorEnd, expectedAdvertisement.IsMirrorFiltered, expectedAdvertisement.RejectsHistory = 4, true, true
 		}
 		gossip, err := DecodeGossip(expected.Encode(version))

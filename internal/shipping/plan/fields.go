@@ -9,6 +9,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 // extensible is a structure whose encoding ends with a list of tagged fields, from format.V2 on.
@@ -139,15 +140,21 @@ func (l *LinkReport) readField(tag bincodec.FieldTag, field *bincodec.Reader) {
 	}
 }
 
-const tagOfferConflicts bincodec.FieldTag = iota + 1
+const (
+	tagOfferConflicts bincodec.FieldTag = iota + 1
+	tagOfferArchived
+)
 
 func (o *Offer) listFields() []bincodec.Field {
-	return []bincodec.Field{bincodec.NewBoolField(tagOfferConflicts, o.Conflicts)}
+	return []bincodec.Field{bincodec.NewBoolField(tagOfferConflicts, o.Conflicts), {Tag: tagOfferArchived, Value: o.Archived.Encode()}}
 }
 
 func (o *Offer) readField(tag bincodec.FieldTag, field *bincodec.Reader) {
-	if tag == tagOfferConflicts {
+	switch tag {
+	case tagOfferConflicts:
 		o.Conflicts = field.Bool()
+	case tagOfferArchived:
+		o.Archived = history.ReadPrefix(field)
 	}
 }
 

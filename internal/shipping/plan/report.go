@@ -8,6 +8,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/format"
+	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/log/placement"
 )
 
@@ -108,6 +109,8 @@ type Offer struct {
 	Distance int
 	// Conflicts is set by the recipient if the offered log has conflicted with its mirror. Distance is then 0.
 	Conflicts bool
+	// Archived is the part of the log that the other end knows to be in an archive. Only the accepting end sets it.
+	Archived history.Prefix
 }
 
 // Advertisement is what each end of a link tells the other whenever it changes.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/archive"
@@ -85,6 +86,11 @@ func (v *View) ArchiveAge() time.Duration { return v.state.archive.age }
 
 // UpstreamArchivedMark returns how far another realm has archived the own log.
 func (v *View) UpstreamArchivedMark() event.Mark { return v.state.archive.upstreamMark }
+
+// FindOwnArchivedEnd returns how far this realm or another has archived the own log.
+func (v *View) FindOwnArchivedEnd() api.Position {
+	return max(v.ArchivedLog(v.machine.realm).Mark.Position, v.UpstreamArchivedMark().Position)
+}
 
 // IsRetired reports whether an operator has retired realm.
 func (v *View) IsRetired(realm string) bool {

@@ -2,11 +2,13 @@ package machine
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/checkpoint"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
+	loghistory "github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -32,9 +34,9 @@ func (mirrorPolicy) CountKeptEvents(stream string) (api.Version, error) {
 func (mirrorPolicy) FindEndedSerial(string) (string, uint64, error) { return "", 0, nil }
 func (mirrorPolicy) EncodeState() ([]byte, error)                   { return nil, nil }
 
-// findDeletableEnd returns how much of a mirror no restore of its origin needs: all of a filtered copy,
+// findDeletableEnd returns how much of a mirror no restore of its origin needs: of a filtered copy what is in archived,
 // and of another copy what the origin has deleted itself.
-func (v *View) findDeletableEnd(history *History) (api.Position, error) {
+func (v *View) findDeletableEnd(history *History, archived loghistory.Prefix) (api.Position, error) {
 	if len(v.state.archive.logs) > 0 || v.UpstreamArchivedMark().Position == 0 || history.Placement.IsPlaced() || history.IsArchive() || history.Fork != "" {
 		return 0, nil
 	}
@@ -42,11 +44,31 @@ func (v *View) findDeletableEnd(history *History) (api.Position, error) {
 	if err != nil || found.readable == 0 {
 		return 0, err
 	}
-	if isFiltered, err := v.machine.wrapLog(&found).IsFiltered(found.readable); isFiltered || err != nil {
-		return found.readable, err
+	isFiltered, err := v.machine.wrapLog(&found).IsFiltered(found.readable)
+	if err != nil {
+		return 0, err
+	}
+	if isFiltered {
+		lineage, err := loadLineage(found.log, history.Realm, found.readable)
+		if err != nil {
+			return 0, err
+		}
+		return min(found.readable, archived.End, findSharedEndWith(history, lineage, archived.History)), nil
 	}
 	origin, err := NewManifest(history.Realm, history.Watermark, v.CommitTime()).withLatestCheckpoint(found.log)
 	return origin.Floor().Position, err
+}
+
+// findSharedEndWith returns the last position that a mirror with lineage can share with the log whose latest history is id.
+func findSharedEndWith(mirrored *History, lineage Lineage, id api.HistoryID) api.Position {
+	index := slices.IndexFunc(lineage, func(incarnation Incarnation) bool { return incarnation.HistoryID() == id })
+	switch {
+	case index >= 0 && index+1 < len(lineage):
+		return lineage[index+1].Parent.Position
+	case index >= 0 || id == mirrored.SourceHistory:
+		return loghistory.Unbounded
+	}
+	return 0
 }
 
 // useCheckpoint never returns to an earlier root, whose pages may be deleted.

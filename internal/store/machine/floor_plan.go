@@ -8,6 +8,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/history"
 )
 
 const (
@@ -26,6 +27,8 @@ type FloorPlanner struct {
 	// MeasureLog returns the size of a log with its indexes, and MeasureExcess by how much all logs together exceed the budget.
 	MeasureLog    func(Log) int64
 	MeasureExcess func() int64
+	// FindArchivedPrefix returns the part of the log of origin that another realm has reported as archived.
+	FindArchivedPrefix func(origin string) history.Prefix
 	// endTimes caches the commit time at the end of each file, by Log.PeerName.
 	endTimes map[string]map[api.Position]time.Time
 }
@@ -36,7 +39,7 @@ func (p *FloorPlanner) PlanFloors(view *View) (map[string]api.Position, error) {
 	limits, fileLists := map[string]api.Position{}, make([][]eventlog.FileSize, len(logs))
 	for index, log := range logs {
 		var err error
-		limits[log.PeerName], err = view.findSafeEnd(log)
+		limits[log.PeerName], err = p.findSafeEnd(view, log)
 		if err == nil && limits[log.PeerName] > 0 {
 			fileLists[index] = log.Events.ListSealedFiles()
 		}
@@ -61,14 +64,14 @@ func (p *FloorPlanner) PlanFloors(view *View) (map[string]api.Position, error) {
 }
 
 // findSafeEnd returns how much of log another location has.
-func (v *View) findSafeEnd(log Log) (api.Position, error) {
+func (p *FloorPlanner) findSafeEnd(view *View, log Log) (api.Position, error) {
 	switch {
 	case log.History != nil:
-		return v.findDeletableEnd(log.History)
+		return view.findDeletableEnd(log.History, p.FindArchivedPrefix(log.History.Realm))
 	case log.Indexed == nil:
 		return 0, nil
 	}
-	return max(v.UpstreamArchivedMark().Position, v.machine.openArchived(v.machine.realm).End()), nil
+	return max(view.UpstreamArchivedMark().Position, view.machine.openArchived(view.machine.realm).End()), nil
 }
 
 // findDueEnd returns the end of the last of files that exceeds a limit.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
-	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
@@ -28,17 +27,6 @@ func TestKnownIssueOneNodeSalvagesItsPartOfAPlacedMirror(t *testing.T) {
 	node := newPlacedRealmOf(t, machinetest.NewRealm(t, "site", 1199)).nodes["d"]
 	_, _, err := node.View().PlanRebuiltBackup()
 	knownissue.ExpectFailure(t, err == nil, "a salvage without the peers of a placed mirror has only the own log")
-}
-
-func TestKnownIssueFilteredCopyIsDeletedOnlyOnceItsOriginHasArchivedIt(t *testing.T) {
-	node := machinetest.Open(t, machine.Config{Realm: ownRealm, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{SegmentBytes: 1})})
-	node.Commit()
-	node.Commit(machine.EncodeUpstreamArchived(node.ReadMark(1)))
-	node.Mirror(newFilteredOrigin(t, 2000), 2000)
-	planner := machine.FloorPlanner{MeasureLog: func(machine.Log) int64 { return 1 << 30 }, MeasureExcess: func() int64 { return 1 << 30 }}
-	limits, err := planner.PlanFloors(node.View())
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, limits["site.0"] == 0, "a site does not know how far its uplink has archived its own log")
 }
 
 func TestKnownIssueForkBelowTheFloorOfAMirrorKeepsTheSharedPrefix(t *testing.T) {

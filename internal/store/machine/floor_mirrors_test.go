@@ -1,0 +1,37 @@
+package machine_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/history"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
+)
+
+func TestFilteredCopyIsDeletedOnlyOnceItsOriginHasArchivedIt(t *testing.T) {
+	node := machinetest.Open(t, machine.Config{Realm: ownRealm, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{SegmentBytes: 1})})
+	node.Commit()
+	node.Commit(machine.EncodeUpstreamArchived(node.ReadMark(1)))
+	origin := newFilteredOrigin(t, 2000)
+	node.Mirror(origin, 2000)
+	planLimit := func(archived history.Prefix) api.Position {
+		planner := machine.FloorPlanner{
+			MeasureLog: func(machine.Log) int64 { return 1 << 30 }, MeasureExcess: func() int64 { return 1 << 30 },
+			FindArchivedPrefix: func(string) history.Prefix { return archived },
+		}
+		limits, err := planner.PlanFloors(node.View())
+		require.NoError(t, err)
+		return limits["site.0"]
+	}
+	mirroredHistory, laterHistory := readLineage(t, origin).HistoryID(), history.DeriveID("restored")
+	require.Zero(t, planLimit(history.Prefix{}))
+	require.EqualValues(t, 600, planLimit(history.Prefix{History: mirroredHistory, End: 600}))
+	require.Zero(t, planLimit(history.Prefix{History: laterHistory, End: 600}), "that history may have replaced the mirrored events")
+
+	node.Commit(machine.EncodeAcceptances([]machine.Acceptance{{Origin: "site", History: laterHistory}}))
+	require.EqualValues(t, 600, planLimit(history.Prefix{History: laterHistory, End: 600}), "that history continues the mirror")
+}
