@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // GroupStreamPrefix starts the NAME of the stream REALM/NAME that holds the state of a consumer group.
 const GroupStreamPrefix = ConsumerStreamPrefix + "group/"
@@ -109,3 +112,12 @@ const (
 	ResetToEnd   GroupResetTarget = "end"
 	ResetToSaved GroupResetTarget = "saved"
 )
+
+// NewSavedTarget returns ResetToSaved with the realms whose lost events the caller has discarded.
+// A refusal of a member names only one realm, so a reset that would pass the losses of several must name them all.
+func NewSavedTarget(lostRealms ...string) GroupResetTarget {
+	if len(lostRealms) == 0 {
+		return ResetToSaved
+	}
+	return ResetToSaved + ":" + GroupResetTarget(strings.Join(lostRealms, ","))
+}

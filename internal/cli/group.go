@@ -39,7 +39,7 @@ func newConsumerGroupCommand() *cobra.Command {
 	addConfirmationFlag(remove)
 	reset := newNamedGroupCommand("reset", "Move a consumer group to the start or the end, or continue it after a restore", resetGroup)
 	reset.Example = "  realmlog group reset warehouse --to start --dry-run"
-	reset.Flags().String("to", "", "start, end, or saved, which keeps the progress up to the first lost event")
+	reset.Flags().String("to", "", "start, end, or saved, which keeps the progress up to the first lost event; saved:REALM,REALM if several realms have lost events")
 	reset.Flags().Bool("dry-run", false, "show the resulting lag and change nothing")
 	_ = reset.MarkFlagRequired("to") // The flag exists.
 	addConfirmationFlag(reset)

@@ -3,6 +3,7 @@ package consumergroup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/history"
 )
+
+// unreachedPosition is beyond the end of every log.
+const unreachedPosition = 1 << 40
 
 // group reads and changes the state of one group. It is not safe for concurrent use.
 type group struct {
@@ -83,7 +87,7 @@ func (g *group) loadState(ctx context.Context) error {
 		page.History, _, err = readOwnHistory(ctx, g.store, g.streamName())
 	}
 	if err == nil {
-		err = g.pinHistory(page.History)
+		err = g.pinHistory(ctx, page.History, page.Events)
 	}
 	if err != nil || len(page.Events) == 0 {
 		return err
@@ -110,13 +114,27 @@ func (g *group) loadState(ctx context.Context) error {
 
 // pinHistory sets g.history, or returns an error if latest differs from it. A member must not continue in
 // another history even if the group is usable there, because another process may have created it again.
-func (g *group) pinHistory(latest api.HistoryID) error {
+// The parameter lastRecords has the last event of the group's stream, if that was read.
+func (g *group) pinHistory(ctx context.Context, latest api.HistoryID, lastRecords []api.Event) error {
 	if g.history = cmp.Or(g.history, latest); g.history == latest {
 		return nil
 	}
+	// The node refuses a point beyond the end of the earlier history, and names the first position that is not shared.
+	unreached := history.Token{Points: []history.Point{{Realm: g.status.Realm, History: g.history, Position: unreachedPosition}}}
+	_, err := readStartToken(ctx, g.store, api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: g.streamName()}, Token: unreached.Encode()})
+	if err != nil && api.CodeOf(err) != api.CodeFailedPrecondition {
+		return err
+	}
+	lost := api.LostRange{Realm: g.status.Realm, First: 1}
+	if found, isAPIError := errors.AsType[*api.Error](err); isAPIError && found.Lost != nil {
+		lost.First = found.Lost.First
+	}
+	if lost.First == 1 && len(lastRecords) > 0 && lastRecords[0].History != latest {
+		lost.First = lastRecords[0].Position + 1 // As in checkUsable: a second restore of one backup does not know the history of the first.
+	}
 	refusal := api.Errorf(api.CodeFailedPrecondition, "realm %q has another history than %s, in which this member joined group %q, so it may have processed lost events; "+
 		"discard what was derived from those, then join again", g.status.Realm, g.history, g.name)
-	refusal.Lost = &api.LostRange{Realm: g.status.Realm, First: 1}
+	refusal.Lost = &lost
 	return refusal
 }
 
@@ -170,7 +188,7 @@ func (g *group) appendChange(ctx context.Context, next state) error {
 		Events: []api.NewEvent{{ID: api.NewID(), Type: recordEventType, Data: data}},
 	})
 	if err == nil {
-		err = g.pinHistory(results[0].History)
+		err = g.pinHistory(ctx, results[0].History, nil)
 	}
 	if err == nil {
 		next.version = results[0].LastVersion

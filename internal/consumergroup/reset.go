@@ -1,7 +1,12 @@
 package consumergroup
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/history"
@@ -37,7 +42,11 @@ func (g *group) resetShards(ctx context.Context, next *state, target api.GroupRe
 	filter := next.settings.Filter()
 	next.assignOrigins(g.listSelectedOrigins(filter))
 	head, err := g.readHeadToken(ctx, filter)
-	rewound := map[api.Token]api.Token{"": ""}
+	rewound, losses := map[api.Token]api.Token{"": ""}, map[string]api.Position{}
+	confirmedRealms, hasRealms := strings.CutPrefix(string(target), string(api.ResetToSaved)+":")
+	if hasRealms {
+		target = api.ResetToSaved
+	}
 	for index := 0; err == nil && index < len(next.shards); index++ {
 		item := &next.shards[index]
 		item.Epoch = next.version + 1
@@ -50,18 +59,49 @@ func (g *group) resetShards(ctx context.Context, next *state, target api.GroupRe
 			}
 		case api.ResetToSaved:
 			if _, isKnown := rewound[item.Token]; !isKnown {
-				rewound[item.Token], err = g.rewindBeforeLost(ctx, decodeToken(item.Token), filter)
+				rewound[item.Token], err = g.rewindBeforeLost(ctx, decodeToken(item.Token), filter, losses)
 			}
 			item.Token = rewound[item.Token]
 		default:
 			err = api.Errorf(api.CodeInvalidArgument, "target %.80q must be %s, %s or %s", target, api.ResetToStart, api.ResetToEnd, api.ResetToSaved)
 		}
 	}
-	return err
+	if err != nil || target != api.ResetToSaved {
+		return err
+	}
+	if g.lastRecord.History != g.history {
+		addLoss(losses, g.status.Realm, g.lastRecord.Position+1)
+	}
+	if len(losses) == 1 && !hasRealms {
+		return nil // This is the loss that has stopped the members.
+	}
+	return g.requireConfirmedLosses(losses, strings.Split(confirmedRealms, ","))
 }
 
-// rewindBeforeLost moves each point of token that is lost to the last position that the histories share.
-func (g *group) rewindBeforeLost(ctx context.Context, token history.Token, filter api.Filter) (api.Token, error) {
+// addLoss keeps the first lost position of each realm in losses.
+func addLoss(losses map[string]api.Position, realm string, first api.Position) {
+	losses[realm] = min(cmp.Or(losses[realm], first), first)
+}
+
+// requireConfirmedLosses returns an error with the first of losses that is not in confirmedRealms.
+func (g *group) requireConfirmedLosses(losses map[string]api.Position, confirmedRealms []string) error {
+	realms := slices.Sorted(maps.Keys(losses))
+	index := slices.IndexFunc(realms, func(realm string) bool { return !slices.Contains(confirmedRealms, realm) })
+	if index < 0 {
+		return nil
+	}
+	var ranges []string
+	for _, realm := range realms {
+		ranges = append(ranges, fmt.Sprintf("%s from position %d", realm, losses[realm]))
+	}
+	refusal := api.Errorf(api.CodeFailedPrecondition, "group %q may have processed lost events of %s; discard what was derived from all of those, then run `realmlog group reset %s --to %s`",
+		g.name, strings.Join(ranges, ", "), g.name, api.NewSavedTarget(realms...))
+	refusal.Lost = &api.LostRange{Realm: realms[index], First: losses[realms[index]]}
+	return refusal
+}
+
+// rewindBeforeLost moves each point of token that is lost to the last position that the histories share, and adds it to losses.
+func (g *group) rewindBeforeLost(ctx context.Context, token history.Token, filter api.Filter, losses map[string]api.Position) (api.Token, error) {
 	for {
 		_, err := readStartToken(ctx, g.store, api.ReadEventsRequest{Filter: filter, Token: token.Encode()})
 		if err == nil {
@@ -71,6 +111,7 @@ func (g *group) rewindBeforeLost(ctx context.Context, token history.Token, filte
 		if lost == nil || lost.First == 0 || lost.First > token.FindPoint(lost.Realm).Position {
 			return "", err
 		}
+		addLoss(losses, lost.Realm, lost.First)
 		shared := history.Point{Realm: lost.Realm, History: api.CurrentHistory, Position: lost.First - 1}
 		if shared.Position > 0 {
 			// Without its holder, a point in a filtered copy would cover the earlier events that are exported late.

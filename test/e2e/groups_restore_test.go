@@ -86,3 +86,34 @@ func TestMembersAndConsumersWithAHistoryStopAfterAnotherInit(t *testing.T) {
 		local.requireFailure("run it once with history", "site-01", "replay", kind, "pinned", "--history", lostHistory)
 	}
 }
+
+func TestRunningMemberLosesOnlyTheEventsThatARestoreHasLost(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.Cut("site-01")
+	beforeGroup := local.appendBatch(100, 1).Position
+	joinGroup := func() string {
+		return "polled/members/" + local.callGroup(http.StatusOK, "polled/members", `{}`) + "/poll"
+	}
+	poll := joinGroup()
+	lastKept := local.appendBatch(101, 1).Position
+	path := local.createBackup("site-01")
+	readFirstLost := func() api.Position {
+		t.Helper()
+		var answer struct{ Error api.Error }
+		require.NoError(t, json.Unmarshal(local.callHTTP(http.StatusConflict, http.MethodPost, "site-01-1", "/v1/groups/"+poll, "application/json", []byte(`{}`)), &answer))
+		return answer.Error.Lost.First
+	}
+
+	local.restoreBackup("site-01", path)
+	firstLost := readFirstLost()
+	require.Greater(t, firstLost, lastKept)
+	require.Less(t, firstLost, local.appendBatch(200, 1).Position)
+	local.callGroup(http.StatusOK, "polled/reset", `{"to": "saved"}`)
+	require.Equal(t, firstLost, readFirstLost())
+
+	// A second restore of the same file does not know the history of the first, so the range starts after the group's last record.
+	poll = joinGroup()
+	local.restoreBackup("site-01", path)
+	require.Greater(t, readFirstLost(), beforeGroup)
+	require.LessOrEqual(t, readFirstLost(), firstLost)
+}

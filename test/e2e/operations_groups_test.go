@@ -10,6 +10,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/fleet"
+	"github.com/kolvana/realmlog/test/checker/traffic"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -21,7 +22,7 @@ func (f *operatedFleet) resumeGroups() {
 			err := f.readGroup(ctx, store, shardBy, 0)
 			if api.CodeOf(err) == api.CodeFailedPrecondition {
 				f.t.Logf("group %s: %v", shardBy, err)
-				_, resetErr := client.ResetGroup(ctx, store, string(shardBy), api.ResetToSaved, false)
+				resetErr := traffic.ResetGroupToSaved(ctx, store, string(shardBy))
 				if api.CodeOf(resetErr) == api.CodeNotFound {
 					return f.readGroup(ctx, store, shardBy, api.CurrentHistory)
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,10 +29,22 @@ func (r *chainReader) followGroup(ctx context.Context, shardBy api.ShardKey) err
 		return r.consumer.confirmedHistory.UnmarshalText([]byte(match[1]))
 	}
 	// A further restore may have lost the group.
-	if _, err := client.ResetGroup(ctx, r.local.client, name, api.ResetToSaved, false); api.CodeOf(err) != api.CodeNotFound {
+	if err := ResetGroupToSaved(ctx, r.local.client, name); api.CodeOf(err) != api.CodeNotFound {
 		return err
 	}
 	return nil
+}
+
+// ResetGroupToSaved confirms each lost range that the reset names.
+func ResetGroupToSaved(ctx context.Context, store api.Store, name string) error {
+	for lostRealms := []string(nil); ; {
+		_, err := client.ResetGroup(ctx, store, name, api.NewSavedTarget(lostRealms...), false)
+		refusal, isAPIError := errors.AsType[*api.Error](err)
+		if !isAPIError || refusal.Lost == nil || slices.Contains(lostRealms, refusal.Lost.Realm) {
+			return err
+		}
+		lostRealms = append(lostRealms, refusal.Lost.Realm)
+	}
 }
 
 func (r *chainReader) runGroupMember(ctx context.Context, name string, shardBy api.ShardKey) error {
