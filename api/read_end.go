@@ -55,6 +55,11 @@ func readHead(ctx context.Context, store Store, request ReadEventsRequest) (Curs
 	}
 }
 
+// FindHeadCursor returns the cursor at which the merged order ends now. It reads no event, and needs the grants of a replay with filter.
+func FindHeadCursor(ctx context.Context, store Store, filter Filter) (Cursor, error) {
+	return readHead(ctx, store, ReadEventsRequest{Filter: filter})
+}
+
 // yieldLastEvents yields the next count events of request. It reads them again, because only the store can give a shortened page its token.
 func yieldLastEvents(ctx context.Context, store Store, request ReadEventsRequest, count int, mirror *MirrorStatus, yield func(EventPage, error) bool) {
 	if count == 0 {

@@ -1,6 +1,7 @@
 package consumergroup
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,23 @@ func TestResetPassesTheLossesOfSeveralRealmsOnlyIfItNamesThem(t *testing.T) {
 		require.Equal(t, realm, api.AsError(err, api.CodeInternal).Lost.Realm)
 	}
 	require.NoError(t, resetGroup(realms...))
+}
+
+// deletedStore has deleted the pending events of every group.
+type deletedStore struct{ api.Store }
+
+func (s deletedStore) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	if request.Filter.Until.IsZero() {
+		return api.EventPage{}, api.Errorf(api.CodeEventsDeleted, "injected")
+	}
+	return s.Store.ReadEvents(ctx, request)
+}
+
+func TestListReportsDeletedPendingEventsAsTheErrorOfAMember(t *testing.T) {
+	runForEachShardKey(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.joinGroup().Close())
+		groups, err := List(t.Context(), deletedStore{f.hq})
+		require.NoError(t, err)
+		require.Equal(t, api.CodeEventsDeleted, groups[0].Members[0].Error.Code)
+	})
 }

@@ -65,7 +65,7 @@ func (g *group) describeState(ctx context.Context, s *state, refusal error) (api
 		if err == nil {
 			member.GroupLag, err = g.measureLag(ctx, newReader(s, member.Shards), groupLags)
 		}
-		if api.CodeOf(err) == api.CodeFailedPrecondition {
+		if code := api.CodeOf(err); code == api.CodeFailedPrecondition || code == api.CodeEventsDeleted {
 			member.Error = api.AsError(err, api.CodeInternal)
 		} else if err != nil {
 			return status, err

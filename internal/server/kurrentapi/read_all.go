@@ -108,6 +108,9 @@ func (a *allReader) findEnd() (api.Cursor, error) {
 	if len(page.Events) > 0 {
 		return page.Events[0].Cursor, err
 	}
+	if api.CodeOf(err) == api.CodeEventsDeleted {
+		return api.FindHeadCursor(a.ctx, a.backend, a.request.Filter)
+	}
 	return max(page.Cursor, 1) - 1, err
 }
 

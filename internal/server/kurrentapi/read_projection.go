@@ -59,6 +59,9 @@ func matchLinkedEvent(_ context.Context, event *api.Event) (bool, error) {
 
 func (r *readCall) sendNotFoundIfEmpty(filter api.Filter) error {
 	for page, err := range service.ReplayPages(r.ctx, r.backend, api.ReadEventsRequest{Backward: true, Filter: filter}) {
+		if api.CodeOf(err) == api.CodeEventsDeleted {
+			return nil // The stream may have one of those events.
+		}
 		if err != nil || slices.ContainsFunc(page.Events, isLinkedEvent) {
 			return err
 		}
