@@ -103,7 +103,9 @@ func formatLagAge(lag api.GroupLag) time.Duration {
 func writeGroups(output io.Writer, groups ...api.GroupStatus) {
 	writeRow(output, "GROUP", "MEMBERS", "SHARD BY", "LAG EVENTS", "LAG AGE")
 	for _, group := range groups {
-		if group.FindError() != nil {
+		if refusal := group.FindError(); refusal != nil && refusal.Code == api.CodeEventsDeleted {
+			writeRow(output, group.Name, group.CountMembers(), group.Settings.ShardBy, "includes deleted events", "")
+		} else if refusal != nil {
 			writeRow(output, group.Name, group.CountMembers(), group.Settings.ShardBy, "needs a reset", "")
 		} else {
 			writeRow(output, group.Name, group.CountMembers(), group.Settings.ShardBy, group.LagEvents, formatLagAge(group.GroupLag))
