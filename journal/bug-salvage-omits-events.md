@@ -24,5 +24,4 @@ A node also names its leader for a moment after losing the majority, so a read b
 **Tests.** `TestOnlyASalvageHasHeaderFieldsThatThePreviousReleaseRefuses`, `TestSalvageOfADeposedLeaderHasALowerTerm`, `TestSalvageRebuildsTheMergedOrder`, `TestSalvageHasAnAcknowledgedAppendWhoseCommitTheNodeDoesNotKnow`, `TestRestoreKeepsUncommittedEventsUnlessACopyContradictsThem`,
 `TestSalvageOfACopiedDirectoryHasItsMirrors`, and `TestAMajorityOfSalvagesHasEveryAcknowledgedAppend` in the simulation.
 
-**Cost.** A salvage can restore an append that was never acknowledged. The backup file has a further section. One node of a realm with placed mirrors
-still cannot write a full backup.
+**Cost.** A salvage can restore an append that was never acknowledged. The backup file has a further section.

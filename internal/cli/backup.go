@@ -84,6 +84,9 @@ func saveBackup(command *cobra.Command, source api.Maintenance, request api.Back
 	}
 	defer os.Remove(file.Name())
 	summary, err := downloadBackup(command, source, request, file)
+	if request.Stale && api.CodeOf(err) == api.CodeFailedPrecondition {
+		return errors.Join(keepPartialSalvage(command, file, err), file.Close())
+	}
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -99,6 +102,19 @@ func saveBackup(command *cobra.Command, source api.Maintenance, request api.Back
 		return err
 	}
 	return printResult(command, summary, func(output io.Writer) { fmt.Fprintf(output, "wrote %s: %s\n", path, summary) })
+}
+
+// keepPartialSalvage returns refusal. If that has followed a valid backup, it keeps file under a name of its own, and adds that.
+func keepPartialSalvage(command *cobra.Command, file *os.File, refusal error) error {
+	summary, err := checkBackupFile(command, file.Name())
+	if err != nil {
+		return refusal
+	}
+	path := file.Name() + ".backup"
+	if err := cmp.Or(file.Sync(), os.Rename(file.Name(), path), new(vfs.OS).SyncDir(filepath.Dir(path))); err != nil {
+		return errors.Join(refusal, err)
+	}
+	return fmt.Errorf("%w. If none has more, restore %s, which has the rest: %s", refusal, path, summary)
 }
 
 // downloadBackup writes a backup to output and checks it on the way.

@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"log/slog"
+	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
@@ -13,7 +17,12 @@ import (
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
-const backupChunkBytes = 512 << 10
+const (
+	backupChunkBytes = 512 << 10
+	// maxListedOmissions keeps an error within the size of gRPC trailers.
+	maxListedOmissions   = 20
+	salvageStateInterval = 5 * time.Second
+)
 
 // Backup implements api.Maintenance. Committed events never change, so it only
 // has to fix the end of each log, and blocks no append.
@@ -28,14 +37,19 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 		return err
 	}
 	var err error
+	var omissions []string
 	if request.Stale {
 		err = s.planSalvage(ctx, request, &header, func(view *machine.View, isLeaderless bool) error {
 			err := plan(view)
-			header.IsFull = request.Realm == ""
+			header.IsFull, omissions = request.Realm == "", nil
+			if err == nil && header.IsFull && isLeaderless {
+				err = view.CheckPlacedMirrorsReadable()
+			}
 			// Without a leader, this node gets neither its state nor the rest of a mirror from its peers.
 			if request.Realm == "" && (view.Position() == 0 || errors.Is(err, machine.ErrMirrorBehind)) && isLeaderless {
-				header.IsFull = false
-				header.Manifest, logs, err = view.PlanRebuiltBackup()
+				var rebuilt machine.RebuiltBackup
+				rebuilt, err = view.PlanRebuiltBackup()
+				header.IsFull, header.Manifest, logs, omissions = false, rebuilt.Manifest, rebuilt.Logs, rebuilt.Omissions
 			} else if view.Position() == 0 && request.Realm != s.config.Realm {
 				err = s.newNoDataError()
 			}
@@ -48,13 +62,52 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 		return s.convertError(ctx, err)
 	}
 	header.After = min(request.After, header.Manifest.OwnMark.Position-1)
-	return s.convertError(ctx, backup.Write(output, header, func(logIndex int, buffer []byte, positions eventlog.Range) (chunk []byte, last api.Position, err error) {
+	err = backup.Write(output, header, func(logIndex int, buffer []byte, positions eventlog.Range) (chunk []byte, last api.Position, err error) {
 		err = s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() (err error) {
 			chunk, last, err = logs[logIndex].Export(buffer, positions, backupChunkBytes)
 			return err
 		})
 		return chunk, last, cmp.Or(err, ctx.Err())
-	}))
+	})
+	if err == nil && len(omissions) > 0 {
+		return s.newPartialSalvageError(omissions)
+	}
+	return s.convertError(ctx, err)
+}
+
+// newPartialSalvageError follows the last byte of a valid backup, so that nobody takes that for a complete one.
+func (s *Store) newPartialSalvageError(omissions []string) error {
+	description := strings.Join(omissions[:min(len(omissions), maxListedOmissions)], ", ")
+	if len(omissions) > maxListedOmissions {
+		description += fmt.Sprintf(", and parts of %d further mirrors", len(omissions)-maxListedOmissions)
+	}
+	return api.Errorf(api.CodeFailedPrecondition, "the salvage of node %s lacks %s; start all surviving nodes, and back up each", s.config.Node, description)
+}
+
+// runSalvageStateWriter also saves at shutdown.
+func (s *Store) runSalvageStateWriter(ctx context.Context) error {
+	writer, ticker := machine.SalvageStateWriter{Machine: s.machine}, time.NewTicker(salvageStateInterval)
+	defer ticker.Stop()
+	for wasConfirmed, hasFailed := false, false; ; {
+		changed, isStopping := s.OriginsChanged(), ctx.Err() != nil
+		if wasConfirmed = wasConfirmed || s.consensus.Status().Confirmed; wasConfirmed {
+			err := writer.SaveChanges()
+			if err != nil && !hasFailed {
+				slog.Warn("cannot save the state of the mirrors for a salvage; retrying", "error", err)
+			}
+			if hasFailed = err != nil; hasFailed {
+				changed = nil
+			}
+		}
+		if isStopping {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // planSalvage calls plan, which sets header.Manifest, also on a damaged node: that may have the last copy of any

@@ -206,7 +206,7 @@ func (s *Store) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{
 		s.consensus.Run, s.resources.Run, s.runMirrorMonitors, s.runDiskMonitor,
 		s.runReadinessMonitor, s.runRepairs, s.runScrubber, s.unstageOnceBootstrapped, s.detectAbandonedRealm,
-		s.runComparisons, s.runDiscardMonitor, s.runArchiver, s.runRetention, s.runFloorWriter, s.runFileDeletion,
+		s.runComparisons, s.runDiscardMonitor, s.runArchiver, s.runRetention, s.runFloorWriter, s.runFileDeletion, s.runSalvageStateWriter,
 	} {
 		group.Go(func() error {
 			if err := run(ctx); ctx.Err() == nil {

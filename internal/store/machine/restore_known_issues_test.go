@@ -23,12 +23,6 @@ func TestKnownIssueBareVersionOfALostEventIsRefused(t *testing.T) {
 	knownissue.ExpectFailure(t, isRefused, "a version without its history matches the event that has that version after a restore")
 }
 
-func TestKnownIssueOneNodeSalvagesItsPartOfAPlacedMirror(t *testing.T) {
-	node := newPlacedRealmOf(t, machinetest.NewRealm(t, "site", 1199)).nodes["d"]
-	_, _, err := node.View().PlanRebuiltBackup()
-	knownissue.ExpectFailure(t, err == nil, "a salvage without the peers of a placed mirror has only the own log")
-}
-
 func TestKnownIssueForkBelowTheFloorOfAMirrorKeepsTheSharedPrefix(t *testing.T) {
 	node, origin := openSmallFiles(t, nil, nil), machinetest.NewRealm(t, "hq", 100)
 	restored := restoreBackup(t, origin, api.BackupRequest{Realm: "hq"}, "restored", "")

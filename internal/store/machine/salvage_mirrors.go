@@ -13,33 +13,89 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/placement"
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
-// PlanRebuiltBackup is PlanBackup for a node that lacks its Raft state or the end of a mirror, and so cannot
-// supply the merged order. The manifest has the logs as far as they are on this disk, and an empty merge log.
-func (v *View) PlanRebuiltBackup() (Manifest, []*eventlog.Log, error) {
+// RebuiltBackup has the logs as far as a node can read them, and an empty merge log.
+type RebuiltBackup struct {
+	Manifest Manifest
+	Logs     []*eventlog.Log
+	// Omissions describes each placed mirror and fork archive of which other disks may have more.
+	Omissions []string
+}
+
+// PlanRebuiltBackup is PlanBackup for a node that lacks its Raft state or a part of a mirror, and so cannot supply the merged order.
+func (v *View) PlanRebuiltBackup() (rebuilt RebuiltBackup, _ error) {
 	manifest, ownLogs, err := v.planLogBackup(v.machine.realm, true)
 	if err != nil {
-		return Manifest{}, nil, err
+		return RebuiltBackup{}, err
 	}
-	stored, err := v.machine.listStoredHistories()
+	known, err := v.loadSalvageState()
 	if err != nil {
-		return Manifest{}, nil, err
+		return RebuiltBackup{}, err
 	}
-	var mirrorLogs []*eventlog.Log
+	stored, err := v.machine.listStoredHistories(known.histories)
+	if err != nil {
+		return RebuiltBackup{}, err
+	}
+	rebuilt.Logs = slices.Concat(ownLogs, []*eventlog.Log{v.machine.merge})
 	var previous *indexedlog.Log
-	for index, found := range stored {
-		history, log, err := v.describeStoredHistory(found)
+	for index, history := range stored {
+		log, isComplete, err := v.describeStoredHistory(&history, &known)
 		if err == nil && history.Number > 0 {
 			history.Base, err = findSharedBoundary(log, previous, min(history.Watermark.Position, manifest.state.histories[index-1].Watermark.Position), 0)
 		}
 		if err != nil {
-			return Manifest{}, nil, err
+			return RebuiltBackup{}, err
 		}
-		manifest.state.histories, mirrorLogs, previous = append(manifest.state.histories, history), append(mirrorLogs, log.EventLog()), log
+		if !isComplete {
+			rebuilt.Omissions = append(rebuilt.Omissions, fmt.Sprintf("%s after position %d", history.Name, history.Watermark.Position))
+		}
+		manifest.state.histories, rebuilt.Logs, previous = append(manifest.state.histories, history), append(rebuilt.Logs, log.EventLog()), log
 	}
-	return manifest, slices.Concat(ownLogs, []*eventlog.Log{v.machine.merge}, mirrorLogs), nil
+	rebuilt.Manifest = manifest
+	return rebuilt, nil
+}
+
+// CheckPlacedMirrorsReadable returns ErrMirrorBehind if neither this node, a peer nor the archive supplies a segment.
+func (v *View) CheckPlacedMirrorsReadable() error {
+	for index := range v.state.histories {
+		history := &v.state.histories[index]
+		if !history.Placement.IsPlaced() {
+			continue
+		}
+		log, err := v.machine.OpenHistory(history)
+		if err != nil {
+			return err
+		}
+		if end := findReadablePrefixEnd(log, history); end < history.Watermark.Position {
+			return fmt.Errorf("%w: no running node has realm %s after position %d", ErrMirrorBehind, history.Name, end)
+		}
+	}
+	return nil
+}
+
+// findReadablePrefixEnd returns the end of the longest prefix of history that log has or can fetch.
+func findReadablePrefixEnd(log *indexedlog.Log, history *History) (end api.Position) {
+	released := placement.Segment{End: history.Placement.Released()}
+	for _, segment := range slices.Concat([]placement.Segment{released}, history.Placement.ListSegments(history.Watermark)) {
+		if positions := findSegmentRange(segment); segment.End.Position > end && !log.IsLocal(positions) {
+			if _, _, err := log.Export(nil, eventlog.Range{First: positions.Last, Last: positions.Last}, 1); err != nil {
+				return findLocalEnd(log, end)
+			}
+		}
+		end = segment.End.Position
+	}
+	return end
+}
+
+// findLocalEnd returns the end of the local events that directly follow position after, or after if there are none.
+func findLocalEnd(log *indexedlog.Log, after api.Position) api.Position {
+	if last, isAbsent := log.FindExtentEnd(after + 1); !isAbsent {
+		return max(after, last)
+	}
+	return after
 }
 
 // mergeUnorderedMirrors gives the mirrors of a rebuilt backup a merged order. They follow the RealmRestored event,
@@ -64,13 +120,16 @@ func (s *Staging) mergeUnorderedMirrors() error {
 	return err
 }
 
-// listStoredHistories returns a History without watermark for each directory of a mirror, by origin and number.
-func (m *Machine) listStoredHistories() (histories []History, _ error) {
+// listStoredHistories returns a History without watermark for each directory of a mirror and each of known, by origin and number.
+func (m *Machine) listStoredHistories(known []History) (histories []History, _ error) {
 	names, err := m.config.FS.List(filepath.Join(m.config.Directory, MirrorsDirectory))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	for _, name := range names {
+	for index := range known {
+		names = append(names, known[index].LogName())
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		realm, suffix, _ := strings.Cut(name, ".")
 		if number, err := strconv.ParseUint(suffix, 10, 64); err == nil && api.ValidateRealm(realm) == nil {
 			histories = append(histories, History{Origin: Origin{Realm: realm, Number: number, Generation: number}, Name: realm})
@@ -91,25 +150,76 @@ func (m *Machine) listStoredHistories() (histories []History, _ error) {
 	return histories, nil
 }
 
-// describeStoredHistory completes a result of listStoredHistories with its last whole append, and with what the view knows about it.
-func (v *View) describeStoredHistory(history History) (History, *indexedlog.Log, error) {
-	log, err := v.machine.OpenHistory(&history)
+// describeStoredHistory completes a result of listStoredHistories with its last whole append, and with what known has about it.
+func (v *View) describeStoredHistory(history *History, known *state) (_ *indexedlog.Log, isComplete bool, _ error) {
+	log, err := v.machine.OpenHistory(history)
 	if err != nil {
-		return history, nil, err
+		return nil, false, err
 	}
-	end, isComplete := log.End(), len(log.ListAbsent()) == 0
-	if index := v.state.findLogName(history.LogName()); index >= 0 {
-		known := &v.state.histories[index]
-		// An origin resends only its current history, and other nodes may have all of a placed one.
-		mayBeShort := !known.IsArchive() && !known.Placement.IsPlaced()
-		isComplete = isComplete && known.IsArchive() == history.IsArchive() && (mayBeShort || end >= known.Watermark.Position)
-		history.Name, end = known.Name, min(end, known.Watermark.Position)
+	end := findLocalEnd(log, 0)
+	// A fork has at least one event on each side.
+	isComplete = len(log.ListAbsent()) == 0 && (end > 0 || !history.IsArchive())
+	if index := known.findLogName(history.LogName()); index >= 0 {
+		committed := &known.histories[index]
+		if committed.Deleted.Floor.Position > 0 {
+			return nil, false, v.machine.newIncompleteSalvageError(committed.Name)
+		}
+		if end, isComplete, err = v.findSalvageEnd(committed); err != nil {
+			return nil, false, err
+		}
+		if committed.IsArchive() == history.IsArchive() {
+			history.Name, history.Generation, history.Fences = committed.Name, committed.Generation, committed.Fences
+		} else {
+			// The fork was resolved after known, so the end of the archive is unknown.
+			isComplete = false
+		}
 	}
-	if !isComplete || end > 0 && checkRestorable(log, history.Realm, end) != nil {
-		return history, nil, v.machine.newIncompleteSalvageError(history.Name)
+	if end > 0 && checkRestorable(log, history.Realm, end) != nil {
+		return nil, false, v.machine.newIncompleteSalvageError(history.Name)
 	}
-	history.Watermark, err = log.BoundaryAt(end)
-	return history, log, err
+	if end, err = truncateAtFences(log, history.Fences, end); err == nil {
+		history.Watermark, err = log.BoundaryAt(end)
+	}
+	return log, isComplete, err
+}
+
+// findSalvageEnd returns how much of committed a rebuilt backup has, and false if other nodes may have more that no origin resends.
+func (v *View) findSalvageEnd(committed *History) (end api.Position, isComplete bool, _ error) {
+	hasRaftState, watermark := v.Position() > 0, committed.Watermark.Position
+	opened := committed
+	if !hasRaftState {
+		// The placement of salvageStateFile must not outlive this call in the locator.
+		opened = &History{Origin: Origin{Realm: committed.Realm, Number: committed.Number}, Name: committed.Name}
+	}
+	log, err := v.machine.OpenHistory(opened)
+	if err != nil {
+		return 0, false, err
+	}
+	if hasRaftState {
+		end = findReadablePrefixEnd(log, committed)
+	} else {
+		end = findLocalEnd(log, 0)
+	}
+	switch {
+	case committed.IsArchive() || hasRaftState && committed.Placement.IsPlaced():
+		return min(end, watermark), end >= watermark, nil
+	case committed.Placement.IsPlaced():
+		return end, end >= watermark && end == log.End() && v.machine.isTarget(committed), nil
+	}
+	return end, true, nil
+}
+
+// truncateAtFences returns end, or the position of the first of fences after which log has events of the fenced history.
+func truncateAtFences(log *indexedlog.Log, fences []Fence, end api.Position) (api.Position, error) {
+	for _, fence := range fences {
+		if fence.Parent.Position >= end {
+			break
+		}
+		if successor, err := readEvent(log, fence.Parent.Position+1); err != nil || successor.ID != fence.ID {
+			return fence.Parent.Position, err
+		}
+	}
+	return end, nil
 }
 
 func (m *Machine) newIncompleteSalvageError(name string) error {

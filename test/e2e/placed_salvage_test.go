@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+func TestOneNodeSalvagesItsPartOfAPlacedMirrorAndNamesTheRest(t *testing.T) {
+	t.Parallel()
+	local, writer := startPlacedFleet(t)
+	holders, others := local.findCopyset(writer)
+	local.WaitForMirror("hq", placedSite)
+	expected := local.replay(holders[0], placedSite)
+	// The commit of a later entry makes every node record the last watermark.
+	for range 2 {
+		local.appendEvents("hq", 1)
+	}
+	end := local.FetchStatus(local.WaitForLeader("hq").Name).Position
+	local.waitForEachNode("hq", func(status api.Status) bool { return status.Position >= end })
+	local.Cut(placedSite)
+	local.Kill(local.ListNodeNames("hq")...)
+
+	var partialPaths []string
+	survivor := local.Node(others[0])
+	for _, losesRaftState := range []bool{false, true} {
+		if losesRaftState {
+			require.NoError(t, os.RemoveAll(filepath.Join(survivor.DataDirectory, "raft")))
+		}
+		local.Restart(survivor.Name)
+		local.WaitForStatus(survivor.Name, func(api.Status) bool { return true })
+		path := filepath.Join(t.TempDir(), "salvage")
+		result := harness.RunCommand(t, "backup", "--stale", "--no-discovery", "--endpoint", survivor.GRPCAddress, path)
+		require.NotZero(t, result.ExitCode)
+		require.Contains(t, result.Stderr, "lacks "+placedSite+" after position")
+		require.NoFileExists(t, path)
+		partialPaths, _ = filepath.Glob(path + "*")
+		require.Len(t, partialPaths, 1)
+		local.Kill(survivor.Name)
+	}
+
+	local.Wipe(local.ListNodeNames("hq")...)
+	local.Restart(local.ListNodeNames("hq")...)
+	local.runRestore("hq", partialPaths[0], "--yes", "--ignore-copies", "*")
+	require.Less(t, len(local.replay(others[0], placedSite)), len(expected))
+	local.Heal(placedSite)
+	local.requirePrefix("hq", placedSite, expected)
+}
