@@ -327,6 +327,7 @@ func (s *appendStream) startGroup(firstSequence uint64, requests []*pb.AppendReq
 }
 
 // addOutcome encodes at once, because a refusal may refer to the reused memory of its request.
+// It must not block, because the state machine calls it.
 func (s *appendStream) addOutcome(tag uint64, results []api.AppendResult, err error) {
 	s.mutex.Lock()
 	wasEmpty := len(s.outcomes) == 0
@@ -335,7 +336,6 @@ func (s *appendStream) addOutcome(tag uint64, results []api.AppendResult, err er
 	s.outcomesWeight += int64(tag & (1<<weightBits - 1))
 	s.mutex.Unlock()
 	if wasEmpty {
-		// This never blocks: outcomes is emptied only after the previous signal was received.
-		s.outcomesReady <- struct{}{}
+		notify.Signal(s.outcomesReady)
 	}
 }
