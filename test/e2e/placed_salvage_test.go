@@ -17,14 +17,12 @@ func TestOneNodeSalvagesItsPartOfAPlacedMirrorAndNamesTheRest(t *testing.T) {
 	holders, others := local.findCopyset(writer)
 	local.WaitForMirror("hq", placedSite)
 	expected := local.replay(holders[0], placedSite)
-	// The commit of a later entry makes every node record the last watermark.
-	for range 2 {
-		local.appendEvents("hq", 1)
-	}
+	// Only the WAL has the events after the last whole block.
+	newRecordingWriter(t, local.Fleet, "hq").appendEvents(600)
 	end := local.FetchStatus(local.WaitForLeader("hq").Name).Position
 	local.waitForEachNode("hq", func(status api.Status) bool { return status.Position >= end })
 	local.Cut(placedSite)
-	local.Kill(local.ListNodeNames("hq")...)
+	local.Stop(local.ListNodeNames("hq")...)
 
 	var partialPaths []string
 	survivor := local.Node(others[0])
@@ -41,7 +39,7 @@ func TestOneNodeSalvagesItsPartOfAPlacedMirrorAndNamesTheRest(t *testing.T) {
 		require.NoFileExists(t, path)
 		partialPaths, _ = filepath.Glob(path + "*")
 		require.Len(t, partialPaths, 1)
-		local.Kill(survivor.Name)
+		local.Stop(survivor.Name)
 	}
 
 	local.Wipe(local.ListNodeNames("hq")...)
@@ -49,5 +47,5 @@ func TestOneNodeSalvagesItsPartOfAPlacedMirrorAndNamesTheRest(t *testing.T) {
 	local.runRestore("hq", partialPaths[0], "--yes", "--ignore-copies", "*")
 	require.Less(t, len(local.replay(others[0], placedSite)), len(expected))
 	local.Heal(placedSite)
-	local.requirePrefix("hq", placedSite, expected)
+	require.Len(t, local.requireMirrored("hq", placedSite), len(expected))
 }
