@@ -17,8 +17,15 @@ In a `ScheduleFired` event, it ended all nodes of its realm at the next checkpoi
 **Fix.** `model.Decode` checks every time and each field that is copied into the state or another event, so logs that already have such an
 event are skipped past too. The fold, each step of the scheduler and the encoding of checkpoints recover from a panic.
 
-**Not fixed.** A seal on `scheduler/epoch` that the previous release accepted still stops that realm's builds.
+**Seals that the first release accepted.** One on `epoch` or `time` stopped all builds, one on `clock` the expiry of leases, one on `inbox` the imports, and one on `scans`
+every want behind a late event. With one on `cancels`, a backfill's cancel succeeded and did nothing. An append that such a seal refuses now goes to `NAME/next`, which the fold
+treats as `NAME`. The seal is detected by the refusal and not by the fold, because an existing checkpoint has already passed it. That costs such a realm one refused append
+for each of those events. A node of an earlier release ignores the successor, but cannot schedule there either.
 
-**Tests.** `damaged_events_test.go` in `internal/orchestrator`, and `TestSealOfABuildStreamThatNeverEndsIsRefused`.
+**Not fixed.** A seal on `scheduler/invalidations` still stops taints (`TestKnownIssueTaintIsAppliedAfterASealOfTheInvalidationsThatThePreviousReleaseAccepted`), and one on an outbox
+stops the requests to that realm. A successor would apply the taint locally, but realms of earlier releases and filtered mirrors read those streams by name, and would keep using the tainted
+instances. No realm can tell which releases mirror it through a relay. A sealed job, schedule or worker stream needs another name for that job or worker.
+
+**Tests.** `damaged_events_test.go` and `sealed_streams_test.go` in `internal/orchestrator`, and `TestSealOfABuildStreamThatNeverEndsIsRefused`.
 
 **Cost.** One pass of reflection over each decoded event; not measured. No format change.

@@ -12,14 +12,15 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
-func TestKnownIssueBuildsContinueAfterASealOfTheEpochThatThePreviousReleaseAccepted(t *testing.T) {
+func TestKnownIssueTaintIsAppliedAfterASealOfTheInvalidationsThatThePreviousReleaseAccepted(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		site.applyJobs(newJob("a"))
 		site.startWorker("w", 1)
-		site.sealStream(model.EpochStream("site"))
-		id := site.createWant("site/a")
+		built := site.build("site/a")
+		site.sealStream(model.InvalidationStream("site"))
+		site.appendJSON("taint/t", model.TypeTaintCreated, `{"partition":"site/a"}`)
 		advanceTime(time.Minute)
-		knownissue.ExpectFailure(t, site.getWant(id).State == api.WantSatisfied, "no scheduler can start an epoch")
+		knownissue.ExpectFailure(t, site.getPartition("site/a").RunID != built.RunID, "other realms would not learn of the taint")
 	})
 }
 

@@ -183,7 +183,7 @@ func (o *Orchestrator) runRound(ctx context.Context, planner *scheduler.Schedule
 	results, errs := make([][]api.AppendResult, len(decisions)), make([]error, len(decisions))
 	var group sync.WaitGroup
 	for index, decision := range decisions {
-		group.Go(func() { results[index], errs[index] = o.config.Store.Append(ctx, decision.Appends()...) })
+		group.Go(func() { results[index], errs[index] = model.AppendPastSeals(ctx, o.config.Store, decision.Appends()) })
 	}
 	group.Wait()
 	o.fold.withLock(func() {

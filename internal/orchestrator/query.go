@@ -255,7 +255,7 @@ func (q *query) cancelItem(build func(*model.Batch)) error {
 
 // appendBatch counts as the first read of the local realm, because this node has applied the append.
 func (q *query) appendBatch(batch *model.Batch) error {
-	_, err := q.config.Store.Append(q.ctx, batch.Appends()...)
+	_, err := model.AppendPastSeals(q.ctx, q.config.Store, batch.Appends())
 	q.confirmedRealms[q.config.Realm] = err == nil
 	return err
 }

@@ -81,11 +81,11 @@ func DecodeFirst[T any](event api.Event, expectedType string) (header Header, da
 }
 
 func (s *State) applySchedulerEvent(event api.Event) error {
-	switch event.Stream {
+	switch stream, suffix, _ := splitSuccessor(event.Stream); stream {
 	case EpochStream(s.Realm):
-		s.Epoch = event.Version
+		s.Epoch, s.EpochSuffix = event.Version, suffix
 	case CancelStream(s.Realm):
-		s.CancelVersion = event.Version
+		s.CancelVersion, s.CancelSuffix = event.Version, suffix
 	case ClockStream(s.Realm):
 		return applyData(event, TypeLeaseClockAdvanced, s.advanceLeaseClock)
 	case TimeStream(s.Realm):

@@ -26,6 +26,8 @@ type State struct {
 	Epoch api.Version
 	// CatalogVersion and CancelVersion are the last versions of CatalogStream and CancelStream.
 	CatalogVersion, CancelVersion api.Version
+	// EpochSuffix and CancelSuffix are empty unless Epoch and CancelVersion are those of a successor. See successors.go.
+	EpochSuffix, CancelSuffix string `json:",omitempty"`
 	// Jobs and LastTicks are keyed by the NAME of the job stream.
 	Jobs      map[string]*Job
 	LastTicks map[string]time.Time

@@ -236,7 +236,7 @@ func (s *Scheduler) planEpoch() {
 	s.decisions = nil
 	if s.needsEpoch && !s.isDelayed(epochKey) {
 		s.epoch = s.state.Epoch
-		s.addDecision(epochKey).Add(model.EpochStream(s.state.Realm), s.epoch, model.TypeEpochStarted, model.EpochStarted{Node: s.config.Node})
+		s.addDecision(epochKey).Add(s.state.NameEpochStream(), s.epoch, model.TypeEpochStarted, model.EpochStarted{Node: s.config.Node})
 	}
 }
 
@@ -369,7 +369,7 @@ func (s *Scheduler) generateID() string {
 // newDecision returns a decision without events. The epoch is the first stream of its append.
 func (s *Scheduler) newDecision(key model.Key) *Decision {
 	batch := model.NewBatch(s.state.Realm, s.generateID())
-	batch.Require(model.EpochStream(s.state.Realm), s.epoch)
+	batch.Require(s.state.NameEpochStream(), s.epoch)
 	return &Decision{Batch: batch, key: key}
 }
 

@@ -267,7 +267,7 @@ func (s *Scheduler) scheduleRun(name string, ready *candidate, worker *model.Wor
 	// This condition fails if the first want is canceled before the run is scheduled.
 	batch.Require(model.KindWant.Stream(s.state.Realm, target.Wants[0].ID), target.Wants[0].Version)
 	batch.Require(model.KindWorker.Stream(s.state.Realm, worker.Name), worker.Version)
-	batch.Require(model.CancelStream(s.state.Realm), s.state.CancelVersion)
+	batch.Require(s.state.NameCancelStream(), s.state.CancelVersion)
 	s.requestOmittedInputs(batch, run)
 	capacity.Reserve(run)
 	s.leases.probeTimes[worker.Name] = s.environment.Monotonic + probeInterval

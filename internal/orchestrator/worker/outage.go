@@ -20,8 +20,7 @@ const minOutage = time.Second
 func (e *execution) wasStoreUnavailable(ctx context.Context) bool {
 	var renewalPosition api.Position
 	e.withLock(func() { renewalPosition = e.renewalPosition })
-	request := api.ReadStreamRequest{Stream: model.ClockStream(e.realm), Backward: true, Limit: maxClockEvents}
-	page, err := retryCall(ctx, func() (api.StreamPage, error) { return e.Store.ReadStream(ctx, request) })
+	_, page, err := e.readClockEvents(ctx, maxClockEvents)
 	if err != nil {
 		return api.CodeOf(err) == api.CodeNotFound
 	}
@@ -32,9 +31,7 @@ func (e *execution) wasStoreUnavailable(ctx context.Context) bool {
 // measureOutage returns for how long the lease clock has stood still since scheduled, the first event of the run.
 // It waits for the clock's next event, which follows the end of an outage.
 func (e *execution) measureOutage(ctx context.Context, scheduled api.Event) (outage time.Duration) {
-	request := api.ReadStreamRequest{Stream: model.ClockStream(e.realm), Backward: true, Limit: api.MaxPageEvents}
-	read := func() (api.StreamPage, error) { return e.Store.ReadStream(ctx, request) }
-	page, err := retryCall(ctx, read)
+	stream, page, err := e.readClockEvents(ctx, api.MaxPageEvents)
 	if api.CodeOf(err) == api.CodeNotFound {
 		page, err = api.StreamPage{LastVersion: api.NoStream}, nil
 	}
@@ -43,14 +40,25 @@ func (e *execution) measureOutage(ctx context.Context, scheduled api.Event) (out
 	if len(events) == api.MaxPageEvents {
 		start = events[len(events)-1].Time
 	}
-	request = api.ReadStreamRequest{Stream: request.Stream, From: new(page.LastVersion + 1), History: api.CurrentHistory, Limit: 1, Wait: true}
+	request := api.ReadStreamRequest{Stream: stream, From: new(page.LastVersion + 1), History: api.CurrentHistory, Limit: 1, Wait: true}
 	for page.Events = nil; err == nil && len(page.Events) == 0 && !page.Sealed; {
-		page, err = retryCall(ctx, read)
+		page, err = retryCall(ctx, func() (api.StreamPage, error) { return e.Store.ReadStream(ctx, request) })
 	}
 	if len(page.Events) == 0 {
 		return 0
 	}
 	return page.Events[0].Time.Sub(start) - sumClockEvents(append(events, page.Events...), scheduled.Position)
+}
+
+// readClockEvents returns the stream of the lease clock, and its last events up to limit.
+func (e *execution) readClockEvents(ctx context.Context, limit int) (stream string, page api.StreamPage, err error) {
+	for stream = model.ClockStream(e.realm); ; stream = model.NameSuccessor(stream) {
+		request := api.ReadStreamRequest{Stream: stream, Backward: true, Limit: limit}
+		page, err = retryCall(ctx, func() (api.StreamPage, error) { return e.Store.ReadStream(ctx, request) })
+		if !page.Sealed {
+			return stream, page, err
+		}
+	}
 }
 
 // sumClockEvents returns how far those of events that follow position have advanced the lease clock.
