@@ -178,3 +178,29 @@ func TestEventSelectsItsUnscheduledPartitionInTheFormatOfTheSchedule(t *testing.
 		}
 	}
 }
+
+func TestEventNextToADaylightSavingChangeSelectsThePartitionOfItsPeriod(t *testing.T) {
+	for schedule, expectedByTime := range map[string]map[string]string{
+		`"cron": "10 0 * * 1", "partition": "rollup/%Y-%m-%d", "offset": "-168h"`: {
+			"2026-03-22T12:00:00Z": "2026-03-16", "2026-03-22T22:59:00Z": "2026-03-16", "2026-03-24T00:00:00Z": "2026-03-23", "2026-03-29T12:00:00Z": "2026-03-23",
+			"2026-03-29T21:59:00Z": "2026-03-23", "2026-10-18T21:59:00Z": "2026-10-12", "2026-10-25T12:00:00Z": "2026-10-19", "2026-10-25T22:59:00Z": "2026-10-19",
+		},
+		`"cron": "5 */6 * * *", "partition": "rollup/%Y-%m-%dT%H", "offset": "-6h"`: {
+			"2026-03-28T22:30:00Z": "2026-03-28T18", "2026-03-29T00:30:00Z": "2026-03-29T00", "2026-03-29T02:30:00Z": "2026-03-29T00", "2026-03-29T05:30:00Z": "2026-03-29T06",
+			"2026-10-24T21:30:00Z": "2026-10-24T18", "2026-10-24T23:01:00Z": "2026-10-25T00", "2026-10-25T01:30:00Z": "2026-10-25T00", "2026-10-25T04:59:00Z": "2026-10-25T00",
+		},
+		`"cron": "*/15 6-18 * * *", "partition": "rollup/%Y-%m-%dT%H:%M", "offset": "-24h"`: {
+			"2026-03-28T08:07:00Z": "2026-03-28T09:00", "2026-10-24T07:07:00Z": "2026-10-24T09:00",
+		},
+	} {
+		spec, err := compileJSON(t, `"sources": [{"stream_prefix": "sensor/", "time_field": "at"}], "schedule": {"time_zone": "Europe/Amsterdam", `+schedule+`}`)
+		require.NoError(t, err)
+		for text, expected := range expectedByTime {
+			eventTime, err := time.Parse(time.RFC3339, text)
+			require.NoError(t, err)
+			names, err := spec.Sources[0].ExpandPartitions("site", nil, eventTime)
+			require.NoError(t, err)
+			require.Contains(t, names, "site/rollup/"+expected, text)
+		}
+	}
+}

@@ -45,14 +45,34 @@ func (t *Ticks) formatPath(instant time.Time) string {
 // builds that path, as for 09:07 with a tick every 15 minutes, it adds the path whose period has instant.
 func (t *Ticks) listPeriodPaths(instant time.Time) []string {
 	path, offset := t.formatPath(instant), time.Duration(t.definition.Offset)
-	if next := t.FindNext(instant.Add(-offset)); t.formatPath(next.Add(offset)) == path {
+	// The offset counts in elapsed or in wall clock time, which differ around a daylight saving change.
+	tickTimes := slices.CompactFunc([]time.Time{instant.Add(-offset), t.resolveWallClock(t.readWallClock(instant).Add(-offset))}, time.Time.Equal)
+	var starts []time.Time
+	for _, tickTime := range tickTimes {
+		starts = append(starts, t.listPeriodStarts(t.FindNext(tickTime))...)
+	}
+	if slices.ContainsFunc(starts, func(start time.Time) bool { return t.formatPath(start) == path }) {
 		return []string{path}
 	}
-	previous := t.findPrevious(instant.Add(-offset))
-	if previous.IsZero() {
+	for _, tickTime := range tickTimes {
+		starts = append(starts, t.listPeriodStarts(t.findPrevious(tickTime))...)
+	}
+	starts = slices.DeleteFunc(starts, func(start time.Time) bool { return start.After(instant) })
+	if len(starts) == 0 {
 		return []string{path}
 	}
-	return slices.Compact([]string{path, t.formatPath(previous.Add(offset))})
+	return slices.Compact([]string{path, t.formatPath(slices.MaxFunc(starts, time.Time.Compare))})
+}
+
+// listPeriodStarts is listPartitionTimes, but also has a time for a tick that leaves its partition to a later one. tick may be the zero time.
+func (t *Ticks) listPeriodStarts(tick time.Time) []time.Time {
+	if tick.IsZero() {
+		return nil
+	}
+	if starts := t.listPartitionTimes(tick); len(starts) > 0 {
+		return starts
+	}
+	return []time.Time{tick.Add(time.Duration(t.definition.Offset))}
 }
 
 // listPartitionTimes returns the time of tick plus the schedule's offset. Around a
