@@ -53,6 +53,25 @@ func TestRebuildOfAJobReachesASiteThatWasCutOff(t *testing.T) {
 	})
 }
 
+func TestSecondRebuildOfAVersionReplacesWhatAnOverrideHasBuilt(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		job, override := newSiteJob("rollup"), newJob("rollup")
+		job.Version, override.Version = "2", "hotfix"
+		hq.applyJobs(job)
+		call(t, hq.RebuildJob, api.JobRequest{Name: "rollup"})
+		site.requireIdle()
+		site.applyJobs(override)
+		site.build("site/rollup")
+		call(t, site.DeleteJob, api.JobRequest{Name: "rollup"})
+		for range 2 {
+			call(t, hq.RebuildJob, api.JobRequest{Name: "rollup"})
+			site.requireIdle()
+			require.Equal(t, "2", site.getPartition("site/rollup").CodeVersion)
+			site.requireRunCount("site/rollup", 2)
+		}
+	})
+}
+
 func TestInvalidCodeIsRefused(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		job := newJob("rollup/{hour}")

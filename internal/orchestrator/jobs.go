@@ -62,14 +62,15 @@ func (e *catalogEdit) addCatalog(expected api.Version) error {
 }
 
 // defineJob keeps a request for a rebuild while the code version stays, because a site may not have imported it yet.
+// A new request is always a new definition, because each realm scans its instances once per definition.
 func (e *catalogEdit) defineJob(reader model.Reader, defined model.JobDefined) error {
 	spec, err := jobspec.Compile(defined.Job)
 	if err != nil {
 		return err
 	}
-	if current := e.jobs[spec.Name]; current != nil {
+	if current := e.jobs[spec.Name]; current != nil && !defined.RebuildRequested {
 		info := model.NewJobInfo(defined, e.realm, current.Info.Version)
-		defined.RebuildRequested = defined.RebuildRequested || current.Info.RebuildRequested && current.Info.CodeVersion == info.CodeVersion
+		defined.RebuildRequested = current.Info.RebuildRequested && current.Info.CodeVersion == info.CodeVersion
 		info.UpdatedAt, info.RebuildRequested = current.Info.UpdatedAt, defined.RebuildRequested
 		if bytes.Equal(model.Encode(current.Info), model.Encode(info)) {
 			return nil
