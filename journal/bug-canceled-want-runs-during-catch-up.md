@@ -13,7 +13,9 @@ The node with a new link tells its peers the origin's end at once.
 A poll reads the status before the outbox, so a link that healed between the two left the origin's end from before the cut. The next poll now supplies the end.
 And a new epoch, which follows any append with an unknown outcome, forgot the wait. It now outlives the epoch.
 
-**Tests.** `TestCanceledWantGetsNoRunIfTheLinkHealsWithinAPoll`, `TestCanceledWantGetsNoRunAfterAnImportWithAnUnknownOutcome`,
+**A second cut during the catch-up**, found by an independent model tester: a want of the second cut joined the wait of the first, and ran at that earlier end. Each import now has its own bound.
+
+**Tests.** `TestCanceledWantGetsNoRunIfItsCutHasInterruptedTheCatchUpOfAnother`, `TestCanceledWantGetsNoRunIfTheLinkHealsWithinAPoll`, `TestCanceledWantGetsNoRunAfterAnImportWithAnUnknownOutcome`,
 `TestWantThatWasCanceledDuringACutGetsNoRunDuringTheCatchUp`, `TestWantThatAwaitsItsBacklogDelaysNoLaterTaint` and `TestCanceledWantGetsNoRunBehindPagesOfInvalidations`.
 
 **Cost.** Wants wait for a catch-up, and until the next heal if that is interrupted. A change of leader ends the wait.

@@ -145,6 +145,33 @@ func TestWantThatWasCanceledDuringACutGetsNoRunDuringTheCatchUp(t *testing.T) {
 	})
 }
 
+func TestCanceledWantGetsNoRunIfItsCutHasInterruptedTheCatchUpOfAnother(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		prefix := buildtest.NewStore(t, "hq", time.Now)
+		shipPrefix := func(backup buildtest.Backup) {
+			advanceTime(time.Second)
+			prefix.Restore(t, backup)
+			site.store.UpdateMirror(t, prefix)
+			advanceTime(time.Minute)
+		}
+		site.applyJobs(newJob("a/{n}"))
+		fleet.isShipping.Store(false)
+		firstID := hq.createWant("site/a/1")
+		backup := hq.store.CreateBackup()
+		hq.appendReading("backlog", "{}")
+		shipPrefix(backup)
+
+		secondID := hq.createWant("site/a/2")
+		backup = hq.store.CreateBackup()
+		call(t, hq.CancelWant, api.CancelRequest{ID: secondID})
+		shipPrefix(backup)
+		site.awaitWant(model.ImportedID("hq", firstID), api.WantSatisfied)
+		fleet.isShipping.Store(true)
+		hq.awaitWant(secondID, api.WantCanceled)
+		site.requireRunCount("site/a/2", 0)
+	})
+}
+
 func TestCanceledWantGetsNoRunAfterAnImportWithAnUnknownOutcome(t *testing.T) {
 	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
 		prefix := buildtest.NewStore(t, "hq", time.Now)

@@ -7,23 +7,30 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
+// maxBacklogBounds limits the memory of a backlog. At the limit, new wants extend the last bound.
+const maxBacklogBounds = 256
+
 // backlog keeps a want of another realm from starting a run while its cancel or expiry, which that realm has appended, is on the way.
-// Every message is imported at once. The bounds are fixed, so an origin that keeps appending delays no want indefinitely.
+// Every message is imported at once. The bound of each want is fixed, so an origin that keeps appending delays no want indefinitely.
 type backlog struct {
-	// While isOpen, the wants that are imported after statePosition wait, and delayed has their partitions.
-	isOpen        bool
-	statePosition api.Position
-	delayed       keyQueue
-	// sourcePosition is the end of the origin's log at statePosition. Once the mirror has
-	// reached it, endVersion follows the last message, and the backlog ends when that is imported.
-	sourcePosition api.Position
-	endVersion     api.Version
-	// isSourcePositionOutdated is true if a message arrived after the status had been read. The next poll's status includes it.
-	isSourcePositionOutdated bool
+	// bounds are those that have not been reached, oldest first. delayed has the partitions of the wants that wait for one.
+	bounds  []backlogBound
+	delayed keyQueue
 
 	// sampled is an end that the origin has reported. imported is the last one up to which every message
 	// is imported, so later messages are younger. lastGrowth is the last one that an event followed without a cut.
 	sampled, imported, lastGrowth contactSample
+}
+
+// backlogBound applies to the wants that are imported after statePosition, and before that of the next bound.
+type backlogBound struct {
+	statePosition api.Position
+	// sourcePosition is the end of the origin's log at statePosition. Once the mirror has
+	// reached it, endVersion follows the last message, and the bound is reached when that is imported.
+	sourcePosition api.Position
+	endVersion     api.Version
+	// isSourcePositionOutdated is true if a message arrived after the status had been read. The next poll's status includes it.
+	isSourcePositionOutdated bool
 }
 
 // updateBacklog is called at each poll with the next unimported messages of origin.
@@ -32,11 +39,7 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 		s.backlogs[origin] = &backlog{}
 	}
 	mirror, current := s.topology.Statuses[origin], s.backlogs[origin]
-	if current.isSourcePositionOutdated {
-		current.sourcePosition, current.isSourcePositionOutdated = mirror.SourcePosition, false
-	}
 	// The log of the origin is shorter after its restore.
-	current.sourcePosition = min(current.sourcePosition, mirror.SourcePosition)
 	if mirror.SourcePosition < current.sampled.end {
 		current.sampled.end, current.lastGrowth = mirror.SourcePosition, contactSample{}
 		current.imported = contactSample{end: mirror.SourcePosition, contactTime: current.imported.contactTime, isUnreadable: true}
@@ -45,17 +48,46 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 		s.recordImportedContact(origin, current.sampled)
 		current.sampled = contactSample{end: mirror.SourcePosition, contactTime: *mirror.LastContact}
 	}
-	if current.isOpen && mirror.Position >= current.sourcePosition {
-		current.endVersion = cmp.Or(current.endVersion, messages.LastVersion+1)
-		current.isOpen = len(messages.Events) > 0 && messages.Events[0].Version < current.endVersion
+	if current.removeReachedBounds(mirror, messages) {
+		for current.delayed.Len() > 0 {
+			s.markDirty(current.delayed.pop())
+		}
 	}
-	for !current.isOpen && current.delayed.Len() > 0 {
-		s.markDirty(current.delayed.pop())
+	if len(messages.Events) > 0 {
+		isOutdated := mirror.SourcePosition < messages.Events[len(messages.Events)-1].Position
+		current.addBound(backlogBound{statePosition: s.state.Position, sourcePosition: mirror.SourcePosition, isSourcePositionOutdated: isOutdated})
 	}
-	if !current.isOpen && len(messages.Events) > 0 {
-		current.isOpen, current.statePosition, current.sourcePosition, current.endVersion = true, s.state.Position, mirror.SourcePosition, 0
-		current.isSourcePositionOutdated = mirror.SourcePosition < messages.Events[len(messages.Events)-1].Position
+}
+
+// removeReachedBounds reports whether it has removed one.
+func (b *backlog) removeReachedBounds(mirror api.MirrorStatus, messages api.StreamPage) (found bool) {
+	for index := range b.bounds {
+		bound := &b.bounds[index]
+		if bound.isSourcePositionOutdated || mirror.SourcePosition < bound.sourcePosition {
+			bound.sourcePosition, bound.isSourcePositionOutdated = mirror.SourcePosition, false
+		}
+		if mirror.Position >= bound.sourcePosition {
+			bound.endVersion = cmp.Or(bound.endVersion, messages.LastVersion+1)
+		}
 	}
+	for len(b.bounds) > 0 && mirror.Position >= b.bounds[0].sourcePosition && (len(messages.Events) == 0 || messages.Events[0].Version >= b.bounds[0].endVersion) {
+		b.bounds, found = b.bounds[1:], true
+	}
+	return found
+}
+
+func (b *backlog) addBound(bound backlogBound) {
+	if lastIndex := len(b.bounds) - 1; lastIndex >= 0 {
+		last := b.bounds[lastIndex]
+		if last.sourcePosition == bound.sourcePosition && !bound.isSourcePositionOutdated {
+			return
+		}
+		// No want has been imported under a bound with the same statePosition.
+		if last.statePosition == bound.statePosition || len(b.bounds) == maxBacklogBounds {
+			b.bounds, bound.statePosition = b.bounds[:lastIndex], last.statePosition
+		}
+	}
+	b.bounds = append(b.bounds, bound)
 }
 
 // delayForBacklog reports whether each want of a partition waits for the backlog of its realm.
@@ -68,7 +100,7 @@ func (s *Scheduler) delayForBacklog(name string, target *model.Target) (isDelaye
 		}
 		origin, _, isImported := model.SplitImportedID(request.ID)
 		current = s.backlogs[origin]
-		if !isImported || current == nil || !current.isOpen || request.Position <= current.statePosition {
+		if !isImported || current == nil || len(current.bounds) == 0 || request.Position <= current.bounds[0].statePosition {
 			return false
 		}
 	}
