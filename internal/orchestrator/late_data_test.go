@@ -143,6 +143,44 @@ func TestWantDuringARunWaitsForOneRebuildUnderContinuousArrivals(t *testing.T) {
 	})
 }
 
+func TestConsumerOfManyInputsFinishesUnderContinuousArrivals(t *testing.T) {
+	for _, name := range []string{"site/forecast", "site/report"} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+				site.startWorker("w", 2)
+				site.setJobDuration(20 * time.Second)
+				site.applyJobs(hourlyRollupJob, newJob("forecast", "rollup/{0..11}"), newJob("half/{n}", "rollup/{n}{0..5}"), newJob("report", "half/{1,2}"))
+				id := site.createWant(name)
+				// All inputs together take two minutes, and each is rebuilt 30 s after an event.
+				for range 10 {
+					for hour := range 26 {
+						site.appendReading(fmt.Sprint("sensor/", hour, "/a"), "{}")
+					}
+					advanceTime(time.Minute)
+				}
+				require.Equal(t, api.WantSatisfied, site.getWant(id).State)
+				advanceTime(15 * time.Minute)
+				site.requireIdle()
+				site.requireStale()
+			})
+		})
+	}
+}
+
+func TestConsumerThatCannotProgressDelaysNoRebuildOfItsOtherInput(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.startWorker("w", 2)
+		withoutWorker := newJob("blocked")
+		withoutWorker.Labels = []string{"absent"}
+		site.applyJobs(hourlyRollupJob, withoutWorker, newJob("forecast", "rollup/1", "blocked"))
+		site.createWant("site/forecast")
+		advanceTime(5 * time.Second)
+		site.appendReading("sensor/1/a", "{}")
+		advanceTime(35 * time.Second)
+		site.requireRunCount("site/rollup/1", 2)
+	})
+}
+
 func TestSourcesSelectPartitionsByTimeFieldOrByTheVariablesThatTheyHave(t *testing.T) {
 	runInVirtualTime(t, func(_ *testing.T, site *testRealm) {
 		site.startWorker("w", 4)

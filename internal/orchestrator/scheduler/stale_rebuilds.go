@@ -31,8 +31,8 @@ var staleRebuildKey = model.Key{Kind: model.KindStale, Name: "rebuild"}
 // rebuildTimer has monotonic times. A new scheduler starts them again, and model.Stale.Since then bounds the delay.
 type rebuildTimer struct {
 	firstArrival, lastArrival, nextSourceCheck time.Duration
-	// delayedUntil is set by delayRebuildsForConsumers.
-	delayedUntil time.Duration
+	// delayedUntil is set by delayRebuildsForConsumers, and reservedUntil by reserveInputsOfWaitingConsumers.
+	delayedUntil, reservedUntil time.Duration
 	// checkPosition is that of the State at the start of the running check of the sources, and failedCheckPosition that of the last failed one.
 	checkPosition, failedCheckPosition api.Position
 	// isAwaited is true once a want waits for the rebuild.
@@ -83,6 +83,9 @@ func (s *Scheduler) isRebuildDue(name string, stale *model.Stale) bool {
 	if stale.Immediate || timer.isAwaited {
 		return true
 	}
+	if now < timer.reservedUntil {
+		return false
+	}
 	delay := defaultRebuildDelay
 	if job.Info.RebuildDelay > 0 {
 		delay = time.Duration(job.Info.RebuildDelay)
@@ -123,6 +126,12 @@ func (s *Scheduler) rebuildStaleInstances() error {
 		if s.isRebuildDue(name, stale) {
 			due = append(due, name)
 		}
+	}
+	if len(due) > 0 {
+		if err := s.reserveInputsOfWaitingConsumers(); err != nil {
+			return err
+		}
+		due = slices.DeleteFunc(due, func(name string) bool { return !s.isRebuildDue(name, s.state.Stale[name]) })
 	}
 	s.hasDueRebuilds = false
 	if len(due) == 0 || s.countOpen(model.KindWant) >= model.MaxOpenWants/2 {
