@@ -13,23 +13,29 @@ import (
 	"github.com/kolvana/realmlog/internal/base/notify"
 )
 
-// linkOwnerWhoseClockIsAhead gives site the job "a" and a clock that is an hour ahead of that of hq.
-// While isLinkUp is false, neither realm records a contact.
-func linkOwnerWhoseClockIsAhead(site *testRealm) (hq *testRealm, isLinkUp *atomic.Bool) {
-	site.replaceWithOffsetClock(time.Hour)
-	hq, isLinkUp = startRealm(site.t, "hq"), new(atomic.Bool)
-	isLinkUp.Store(true)
-	for local, origin := range map[*testRealm]*testRealm{hq: site, site: hq} {
+// linkRealmsWithoutContactInCuts is linkRealmsWithContact, but neither realm records a contact while isUp is false.
+func linkRealmsWithoutContactInCuts(first, second *testRealm) (isUp *atomic.Bool) {
+	isUp = new(atomic.Bool)
+	isUp.Store(true)
+	for local, origin := range map[*testRealm]*testRealm{first: second, second: first} {
 		local.store.AddMirror(origin.store.Realm, true)
-		startTask(site.t, func(ctx context.Context) {
+		startTask(local.t, func(ctx context.Context) {
 			for notify.Sleep(ctx, 200*time.Millisecond) == nil {
-				if isLinkUp.Load() {
-					local.store.UpdateMirror(site.t, origin.store)
+				if isUp.Load() {
+					local.store.UpdateMirror(local.t, origin.store)
 					local.store.RecordContact(origin.store)
 				}
 			}
 		})
 	}
+	return isUp
+}
+
+// linkOwnerWhoseClockIsAhead gives site the job "a" and a clock that is an hour ahead of that of hq.
+func linkOwnerWhoseClockIsAhead(site *testRealm) (hq *testRealm, isLinkUp *atomic.Bool) {
+	site.replaceWithOffsetClock(time.Hour)
+	hq = startRealm(site.t, "hq")
+	isLinkUp = linkRealmsWithoutContactInCuts(hq, site)
 	site.applyJobs(newJob("a"))
 	site.startWorker("w", 1)
 	advanceTime(2 * time.Second)

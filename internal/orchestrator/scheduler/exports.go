@@ -37,6 +37,7 @@ func (s *Scheduler) selectExportedMessages(origin string, messages []api.Event) 
 		message, err := model.Decode[model.Message](event)
 		switch {
 		case err != nil || s.validateMessage(message) != nil: // importMessage reports it.
+		case isConfirmation(message):
 		case message.Want != nil:
 			partitions = []string{message.Want.Partition}
 		case message.Taint != nil:
