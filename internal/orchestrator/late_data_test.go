@@ -148,18 +148,19 @@ func TestConsumerOfManyInputsFinishesUnderContinuousArrivals(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 				site.startWorker("w", 2)
-				site.setJobDuration(20 * time.Second)
-				site.applyJobs(hourlyRollupJob, newJob("forecast", "rollup/{0..11}"), newJob("half/{n}", "rollup/{n}{0..5}"), newJob("report", "half/{1,2}"))
+				site.setJobDuration(3 * time.Second)
+				rollup := hourlyRollupJob
+				rollup.RebuildDelay = api.Duration(4 * time.Second)
+				site.applyJobs(rollup, newJob("forecast", "rollup/{0..11}"), newJob("half/{n}", "rollup/{n}{0..5}"), newJob("report", "half/{1,2}"))
 				id := site.createWant(name)
-				// All inputs together take two minutes, and each is rebuilt 30 s after an event.
-				for range 10 {
+				// All inputs together take 18 s, and each is rebuilt 4 s after an event.
+				for count := 0; site.getWant(id).State != api.WantSatisfied; count++ {
+					require.Less(t, count, 40, "the consumer does not finish")
 					for hour := range 26 {
 						site.appendReading(fmt.Sprint("sensor/", hour, "/a"), "{}")
 					}
-					advanceTime(time.Minute)
+					advanceTime(8 * time.Second)
 				}
-				require.Equal(t, api.WantSatisfied, site.getWant(id).State)
-				advanceTime(15 * time.Minute)
 				site.requireIdle()
 				site.requireStale()
 			})
@@ -168,7 +169,7 @@ func TestConsumerOfManyInputsFinishesUnderContinuousArrivals(t *testing.T) {
 }
 
 func TestConsumerThatCannotProgressDelaysNoRebuildOfItsOtherInput(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+	runInVirtualTime(t, func(_ *testing.T, site *testRealm) {
 		site.startWorker("w", 2)
 		withoutWorker := newJob("blocked")
 		withoutWorker.Labels = []string{"absent"}
