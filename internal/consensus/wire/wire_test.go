@@ -20,13 +20,14 @@ var (
 	sampleHeader     = Header{RealmID: uuid.UUID{1}, Flags: FlagConfirmed, Version: DiskVersion{Epoch: 2, Counter: 300}, Epochs: Epochs{{ID: NodeID("a"), Epoch: 2}}}
 )
 
-// fuzzRoundTrip checks that seeds are reproduced exactly, and that whatever else decodes has a stable encoding.
-func fuzzRoundTrip(f *testing.F, reencode func([]byte) ([]byte, error), seeds ...[]byte) {
+// fuzzRoundTrip checks that seeds are reproduced exactly, that the version
+// after maxVersion is rejected, and that whatever else decodes has a stable encoding.
+func fuzzRoundTrip(f *testing.F, maxVersion byte, reencode func([]byte) ([]byte, error), seeds ...[]byte) {
 	for _, seed := range seeds {
 		encoded, err := reencode(seed)
 		require.NoError(f, err)
 		require.Equal(f, seed, encoded)
-		_, err = reencode(append([]byte{byte(format.Newest) + 1}, seed[1:]...))
+		_, err = reencode(append([]byte{maxVersion + 1}, seed[1:]...))
 		require.ErrorIs(f, err, bincodec.ErrNewerFormat)
 		_, err = reencode(seed[:len(seed)-1])
 		require.ErrorIs(f, err, bincodec.ErrMalformed)
@@ -42,7 +43,7 @@ func fuzzRoundTrip(f *testing.F, reencode func([]byte) ([]byte, error), seeds ..
 }
 
 func FuzzDecodeMessage(f *testing.F) {
-	fuzzRoundTrip(f, func(data []byte) ([]byte, error) {
+	fuzzRoundTrip(f, formatVersion, func(data []byte) ([]byte, error) {
 		message, err := DecodeMessage(data)
 		return AppendMessage(nil, &message), err
 	},
@@ -55,7 +56,7 @@ func FuzzDecodeMessage(f *testing.F) {
 
 func FuzzDecodeRecord(f *testing.F) {
 	state := &State{Realm: "site", Node: "a", RealmID: uuid.UUID{1}, Damage: DamageCopy, Epochs: sampleHeader.Epochs}
-	fuzzRoundTrip(f, func(data []byte) ([]byte, error) {
+	fuzzRoundTrip(f, formatVersion, func(data []byte) ([]byte, error) {
 		record, err := DecodeRecord(data)
 		if err != nil {
 			return nil, err
@@ -69,7 +70,7 @@ func FuzzDecodeRecord(f *testing.F) {
 
 func FuzzDecodePayload(f *testing.F) {
 	barrier := AppendBatchHeader(AppendPayloadHeader(nil, format.Newest, time.UnixMicro(1_800_000_000_000_001)), Batch{Proposer: 7, Sequence: 1})
-	fuzzRoundTrip(f, func(data []byte) ([]byte, error) {
+	fuzzRoundTrip(f, byte(format.Newest), func(data []byte) ([]byte, error) {
 		_, _ = DecodeBatch(data)
 		payload, err := DecodePayload(data)
 		if err != nil {
