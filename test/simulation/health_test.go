@@ -122,3 +122,18 @@ func TestRestartOfAFollowerInABareMajorityCostsOneGracePeriod(t *testing.T) {
 	nodes[1].Start()
 	r.realm.WaitUntilServing(gracePeriod+3*time.Second, nodes[:2])
 }
+
+func TestLearnerBelowItsReserveIsNotPromoted(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	r.bootstrapRealm(3)
+	learner, isBelowReserve := r.realm.AddNodes(1)[0], true
+	learner.Config.IsBelowReserve = func() bool { return isBelowReserve }
+	learner.Start()
+	require.Empty(t, r.changeMembership(wire.OperationAdd, learner))
+	r.waitUntilServing(learner)
+	r.RunFor(2 * time.Second)
+	require.Equal(t, api.CodeFailedPrecondition, r.changeMembership(wire.OperationPromote, learner))
+	isBelowReserve = false
+	r.RunFor(2 * time.Second)
+	require.Empty(t, r.changeMembership(wire.OperationPromote, learner))
+}

@@ -109,6 +109,7 @@ func (c *Core) observeHeader(sender *peer, header wire.Header) {
 func (c *Core) supersedePeer(item wire.NodeEpoch) {
 	// Messages that Raft created for the old epoch must not be stamped with the new one.
 	c.drainRaft()
+	c.recovery.recordUnlistedNode(item.ID)
 	c.setEpoch(item.ID, item.Epoch)
 	restarted := c.peers.findByID(item.ID)
 	switch {

@@ -115,7 +115,7 @@ func (c *Core) advanceBootstrap(repeat bool) {
 	case refusal != nil:
 		attempt.refusal = refusal
 		c.sendResponse(attempt.requester, attempt.request, refusal)
-	case attempt.bootstrap == nil && len(pending) == 0 && !c.awaitsFirstMessages():
+	case attempt.bootstrap == nil && len(pending) == 0 && !c.awaitsFirstMessages(len(c.config.Members)):
 		attempt.bootstrap = c.newBootstrap(attempt.request)
 		c.state.Prepared = attempt.bootstrap
 		c.writer.persistState()

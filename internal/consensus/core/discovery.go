@@ -3,7 +3,8 @@ package core
 import (
 	"slices"
 
-	"github.com/kolvana/realmlog/api"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 )
 
@@ -25,45 +26,91 @@ func (r *recovery) mayBeCopy() bool {
 	return r.findSuffixDamage()&(wire.DamageCopy|wire.DamageTouched) != 0
 }
 
-// hasSilentNewNode reports whether a configured node has not answered that may have become a voter
-// since this disk was written: a learner, or one that it has never known as a member.
-func (r *recovery) hasSilentNewNode() bool {
-	return slices.ContainsFunc(r.config.Members, func(configured api.Member) bool {
+// recordUnlistedNode is called before a boot epoch of the peer id is stored.
+func (r *recovery) recordUnlistedNode(id uint64) {
+	if r.state.Epochs.Get(id) == 0 && !r.state.Membership.HasID(id) {
+		r.state.UnlistedIDs = append(slices.Clip(r.state.UnlistedIDs), id)
+	}
+}
+
+// countSilentNewNodes returns how many configured nodes have not answered that may have become
+// voters since this disk was written: learners, and those that it has never known as members.
+func (r *recovery) countSilentNewNodes() (count int) {
+	for _, configured := range r.config.Members {
 		member, isMember := r.state.Membership.Find(configured.Name)
-		known := r.peers.find(configured.Name)
+		known, id := r.peers.find(configured.Name), wire.NodeID(configured.Name)
 		hasAnswered := known != nil && (known.answer != nil || known.foreign)
-		isUnknown := !isMember && r.state.Epochs.Get(wire.NodeID(configured.Name)) == 0
-		return configured.Name != r.config.Node && !hasAnswered && (isUnknown || member.Learner && !member.Storage)
-	})
+		isUnknown := !isMember && (r.state.Epochs.Get(id) == 0 || slices.Contains(r.state.UnlistedIDs, id))
+		if configured.Name != r.config.Node && !hasAnswered && (isUnknown || member.Learner && !member.Storage) {
+			count++
+		}
+	}
+	return count
+}
+
+// awaitsSilentNewNodes reports whether a possible copy must hear from the nodes of countSilentNewNodes. A single one could
+// have become a voter only if a majority had lost data, which exceeds the fault bound. So it counts as an absent
+// voter, for which learnVoteFloor does not wait either if a majority, with it counted, has only touched files.
+func (r *recovery) awaitsSilentNewNodes() bool {
+	if !r.mayBeCopy() {
+		return false
+	}
+	silentCount, touchedCount, voters := r.countSilentNewNodes(), 0, r.state.Membership.Voters()
+	for _, name := range voters {
+		damage := r.findSuffixDamage()
+		if voter := r.peers.find(name); voter != nil && voter.answer != nil {
+			damage = voter.answer.SuffixDamage
+		}
+		if r.peers.isReachable(name) && damage == wire.DamageTouched {
+			touchedCount++
+		}
+	}
+	return silentCount > 1 || silentCount == 1 && 2*touchedCount <= len(voters)+1
 }
 
 // awaitsLaterMembership reports whether a node outside the stored membership may still report a later one.
-// A copy waits for the grace period, in which such a node would probe it, and for every new node in its
-// configuration. Any other disk waits for those nodes only during the grace period.
+// A copy waits for the grace period, in which such a node would probe it, for a membership that a probe has announced,
+// and for the new nodes in its configuration. Any other disk waits for those nodes only during the grace period.
 func (r *recovery) awaitsLaterMembership() bool {
 	isConfirmed := func(name string) bool {
 		voter := r.peers.find(name)
 		return voter != nil && voter.answer != nil && voter.answerHeader.Flags.Has(wire.FlagConfirmed)
 	}
-	switch isInGracePeriod := r.now < r.config.GracePeriod; {
+	switch voters, isInGracePeriod := r.state.Membership.Voters(), r.now < r.config.GracePeriod; {
 	case r.state.Membership.HasMajority(isConfirmed):
 		return false
 	case r.mayBeCopy():
-		return isInGracePeriod || r.hasSilentNewNode()
+		return isInGracePeriod || r.announcedMembershipIndex > r.state.Membership.Index || r.awaitsSilentNewNodes()
+	case r.awaitsFirstMessages(len(voters)) && !slices.ContainsFunc(voters, isConfirmed):
+		// The whole block device may have been rolled back, which leaves no local trace.
+		return true
 	default:
-		return isInGracePeriod && r.hasSilentNewNode()
+		return isInGracePeriod && r.countSilentNewNodes() > 0
 	}
+}
+
+// recordAnnouncedMembership notes the index of the membership of a prober in this realm. The membership
+// itself needs a round trip, which a link that passes only the prober's messages never completes.
+func (c *Core) recordAnnouncedMembership(index uint64) {
+	awaitsCommit := index > c.log.scannedIndex && index <= c.log.lastIndex() && c.log.entryAt(index).GetType() == raftpb.EntryConfChange
+	if !awaitsCommit {
+		c.recovery.announcedMembershipIndex = max(c.recovery.announcedMembershipIndex, index)
+	}
+}
+
+func (r *recovery) findLatestMembershipIndex() uint64 {
+	return max(r.state.Membership.Index, r.announcedMembershipIndex)
 }
 
 // isObsoleteSoleVoter reports whether this node is the sole voter in its log, but has learned of a later membership.
 // Only it could have committed that, so its log lacks entries that it once had, and it must not campaign.
 func (c *Core) isObsoleteSoleVoter() bool {
-	return c.state.Membership.Index > c.log.membership.Index && c.log.membership.HasAll(func(name string) bool { return name == c.config.Node })
+	return c.recovery.findLatestMembershipIndex() > c.log.membership.Index && c.log.membership.HasAll(func(name string) bool { return name == c.config.Node })
 }
 
 // detectSecondHistory ends an obsolete sole voter that has served, or has committed another entry at the index of the later membership.
 func (c *Core) detectSecondHistory() {
-	if c.isObsoleteSoleVoter() && (c.recovery.wasConfirmed || c.state.Membership.Index <= c.log.scannedIndex) {
+	if c.isObsoleteSoleVoter() && (c.recovery.wasConfirmed || c.recovery.findLatestMembershipIndex() <= c.log.scannedIndex) {
 		c.applier.hasDiverged = true
 		c.reportDivergence()
 	}
@@ -79,11 +126,11 @@ func (t *peerTable) findUnconfiguredRealmNode() *peer {
 	return nil
 }
 
-// awaitsFirstMessages reports whether a running realm that lists this empty node may not have reached it yet. The configured
-// nodes must all be empty to bootstrap, so such a realm has a majority only if they are few.
-func (c *Core) awaitsFirstMessages() bool {
+// awaitsFirstMessages reports whether a running realm that lists this node may not have reached it yet, while nodeCount
+// empty or old nodes could start a second history. Such a realm has a majority without them only if they are few.
+func (e *environment) awaitsFirstMessages(nodeCount int) bool {
 	const maxMinorityCount, firstMessageTimeout = 2, 3 * probeInterval / 2
-	return c.config.AcceptsPeers && len(c.config.Members) <= maxMinorityCount && c.now < firstMessageTimeout
+	return e.config.AcceptsPeers && nodeCount <= maxMinorityCount && e.now < firstMessageTimeout
 }
 
 // isOutnumbered reports whether the non-members that have a quorum under another realm ID exceed the

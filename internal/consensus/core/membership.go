@@ -201,6 +201,9 @@ func (c *Core) planMembershipChange(change wire.Request) (raftpb.ConfChangeType,
 		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "node %q is a storage node, which never votes", name)
 	case !c.isCaughtUp(name):
 		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "learner %q has not caught up", name)
+	case !c.hasSpace(name) && c.log.membership.HasMajority(c.hasSpace):
+		// It would count as a failed voter, and can raise the count of voters that need space.
+		return 0, nil, api.Errorf(api.CodeFailedPrecondition, "learner %q has less free disk space than its reserve", name)
 	}
 	members[index].Learner = false
 	return raftpb.ConfChangeAddNode, members, nil

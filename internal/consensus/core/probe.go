@@ -41,6 +41,9 @@ func (c *Core) sendProbe(receiver *peer) {
 
 func (c *Core) receiveProbe(sender *peer, header wire.Header, probe *wire.Probe) {
 	c.peers.recordReportedAddress(sender, probe.Address)
+	if c.hasRealm() && header.RealmID == c.state.RealmID {
+		c.recordAnnouncedMembership(probe.MembershipIndex)
+	}
 	c.answerProbe(sender, probe)
 	// The answer precedes this probe, so the exchange ends after one round.
 	answerIsOutdated := sender.answer == nil || sender.answer.Nonce != probe.Nonce ||

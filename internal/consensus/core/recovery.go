@@ -41,7 +41,7 @@ const (
 // A node with wire.Damage does not vote or campaign before step 4, unless it has a vote floor.
 type recovery struct {
 	*environment
-	// peers is only read. Of state, recovery alone modifies Damage and VoteFloor; the caller persists them.
+	// peers is only read. Of state, recovery alone modifies Damage, VoteFloor and UnlistedIDs; the caller persists them.
 	peers *peerTable
 	state *wire.State
 	// isMember means that the newest known membership includes this node.
@@ -50,6 +50,8 @@ type recovery struct {
 	machineLost bool
 	// wasConfirmed means that some registration of this process was confirmed.
 	wasConfirmed bool
+	// announcedMembershipIndex is the highest one that recordAnnouncedMembership has noted.
+	announcedMembershipIndex uint64
 	registration
 }
 
@@ -77,7 +79,10 @@ func (r *recovery) restart() {
 
 func (r *recovery) restartGracePeriod() { r.lastMinority = r.now }
 
-func (r *recovery) updateMembership() { _, r.isMember = r.state.Membership.Find(r.config.Node) }
+func (r *recovery) updateMembership() {
+	_, r.isMember = r.state.Membership.Find(r.config.Node)
+	r.state.UnlistedIDs = slices.DeleteFunc(slices.Clone(r.state.UnlistedIDs), r.state.Membership.HasID)
+}
 
 func (r *recovery) addDamage(damage wire.Damage) { r.state.Damage |= damage }
 
@@ -101,7 +106,7 @@ func (r *recovery) advancePhase(localFlags wire.Flags, durableEpoch uint64) (has
 // confirm records that the node has applied its own barrier, which repairs all damage.
 func (r *recovery) confirm() {
 	r.confirmed, r.wasConfirmed, r.state.Damage = true, true, 0
-	r.voteFloor, r.state.VoteFloor = nil, nil
+	r.voteFloor, r.state.VoteFloor, r.state.UnlistedIDs = nil, nil, nil
 }
 
 // isSufficient reports whether a set of voters certainly includes an intact

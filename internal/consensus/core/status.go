@@ -189,7 +189,7 @@ func (c *Core) describeUnavailability() string {
 		return "the node is fetching a snapshot from its peers"
 	case c.raft == nil && slices.ContainsFunc(c.peers.all, func(known *peer) bool { return known.foreign }):
 		return "peers have another realm ID; empty the data directory of the node that does not belong to the realm"
-	case c.raft == nil && c.recovery.mayBeCopy() && c.recovery.hasSilentNewNode():
+	case c.raft == nil && c.recovery.awaitsSilentNewNodes():
 		return "the data directory may be an old copy, and `members` lists a node that it does not know as a voter; start that node, or delete it from `members`"
 	case c.raft == nil:
 		return "the node waits for enough intact peers to register its boot"

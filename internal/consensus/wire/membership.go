@@ -49,6 +49,11 @@ func (m Membership) Find(name string) (Member, bool) {
 	return Member{}, false
 }
 
+// HasID reports whether a member has the Raft ID id.
+func (m Membership) HasID(id uint64) bool {
+	return slices.ContainsFunc(m.Members, func(member Member) bool { return NodeID(member.Name) == id })
+}
+
 // Voters returns the names of the members that are not learners.
 func (m Membership) Voters() []string {
 	names := make([]string, 0, len(m.Members))

@@ -50,6 +50,9 @@ type State struct {
 	// LastEntry is the end of the log after the record with this State, and reveals a deleted WAL file. Package disk sets it.
 	LastEntry EntryID `json:"last_entry,omitzero"`
 	Epochs    Epochs  `json:"epochs"`
+	// UnlistedIDs are the nodes whose first boot epoch arrived while Membership did not list them. Unlike a
+	// removed node, they may be in a later membership. An ID stays until it is listed or a boot is confirmed.
+	UnlistedIDs []uint64 `json:"unlisted_ids,omitempty"`
 	// Witnessed has the latest DiskVersion received from each peer.
 	Witnessed map[string]DiskVersion `json:"witnessed"`
 	// Membership is the newest that the node has heard of. It can be ahead of the node's log.
