@@ -86,7 +86,9 @@ func TestSoleVoterThatLostOnlyTheCommitOfAMembershipChangeLeadsAgain(t *testing.
 	r.waitUntilServing(learners[0])
 	r.RunFor(gracePeriod)
 	first.SyncLatency = 200 * time.Millisecond
-	startFuture(first, func(c *core.Core) *core.Future { return c.ChangeMembership(wire.OperationAdd, learners[1].Config.Members[2]) })
+	startFuture(first, func(c *core.Core) *core.Future {
+		return c.ChangeMembership(wire.OperationAdd, learners[1].Config.Members[2])
+	})
 	r.waitUntil(time.Second, "the learner has the change", func() bool { return len(learners[0].Status().Members) == 3 })
 	first.CutPower()
 	r.blockLinks([]*simulation.Node{first}, r.realm.Nodes)

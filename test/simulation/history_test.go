@@ -143,6 +143,9 @@ func (m *prefixMachine) Install(_ context.Context, manifest []byte) error {
 		m.test.Failf("node %s installs %d entries over %d", m.node.Name, target, m.length)
 	}
 	available := 0
+	if m.test.keepsStoreFiles {
+		available = target
+	}
 	for _, peer := range m.test.realm.Nodes {
 		if peer.IsResponsive() && network.CanDeliver(m.node.Name, peer.Name, 0) && network.CanDeliver(peer.Name, m.node.Name, 1<<20) {
 			available = max(available, findMachine(peer).length)

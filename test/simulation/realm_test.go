@@ -28,6 +28,8 @@ type realmTest struct {
 	proposals []*proposal
 	// lostMachines has the nodes whose state machine cannot restore its checkpoint.
 	lostMachines map[*simulation.Node]bool
+	// keepsStoreFiles lets Install find all entries locally, as the store does if only its WAL was damaged.
+	keepsStoreFiles bool
 	// fetchCount is the count of entries that one call of Install fetches.
 	fetchCount   int
 	installCount int

@@ -35,6 +35,7 @@ type Core struct {
 
 	peers      peerTable
 	recovery   recovery
+	reassembly reassembly
 	election   election
 	leadership leadership
 	proposals  proposalQueue
@@ -89,6 +90,7 @@ func New(config Config, stored *wire.Record, machineLost bool) *Core {
 	c.environment = environment{config: config.withDefaults(), id: wire.NodeID(config.Node)}
 	c.peers = peerTable{environment: &c.environment, state: &c.state}
 	c.recovery = recovery{environment: &c.environment, peers: &c.peers, state: &c.state}
+	c.reassembly = newReassembly(stored.Salvaged, c.config.GracePeriod)
 	c.proposals = proposalQueue{environment: &c.environment}
 	if stored.Checkpoint != nil {
 		c.log.reset(*stored.Checkpoint)
@@ -168,6 +170,7 @@ func (c *Core) tick() {
 	c.probePeers()
 	c.advanceRecovery()
 	c.advanceBootstrap(true)
+	c.reassembleLog()
 	c.commitLearnedMembership()
 	c.persistCommitIfIdle()
 	if c.isLeader() {
@@ -221,6 +224,8 @@ func (c *Core) Receive(from string, message wire.Message) {
 		c.receiveForward(sender, message.Forward)
 	case message.Control.Snapshot != nil:
 		c.receiveSnapshot(sender, message.Control.Snapshot)
+	default:
+		c.receiveReassemblyControl(sender, message.Control)
 	}
 }
 
