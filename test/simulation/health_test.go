@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -136,4 +137,27 @@ func TestLearnerBelowItsReserveIsNotPromoted(t *testing.T) {
 	isBelowReserve = false
 	r.RunFor(2 * time.Second)
 	require.Empty(t, r.changeMembership(wire.OperationPromote, learner))
+}
+
+func TestRestartLoopBesideASlowDiskDoesNotBlockAnElection(t *testing.T) {
+	for _, syncLatency := range []time.Duration{500 * time.Millisecond, time.Second, 2500 * time.Millisecond, 4 * time.Second} {
+		for _, factor := range []float64{1, 1.5, 2, 2.5, 3} {
+			period := time.Duration(factor * float64(syncLatency))
+			t.Run(fmt.Sprintf("sync_latency=%v,period=%v", syncLatency, period), func(t *testing.T) {
+				r, a, b, c, slow, looping := bootstrapFiveNodes(t)
+				slow.SyncLatency = syncLatency
+				simulation.CutPower(r.realm.Nodes...)
+				simulation.StartNodes(r.realm.Nodes...)
+				var restart func()
+				restart = func() {
+					looping.Kill()
+					looping.Start()
+					r.After(period, restart)
+				}
+				restart()
+				// The loop counts as an absence after 20 s. A registration and a campaign then wait for the slow disk.
+				r.realm.WaitUntilServing(5*gracePeriod+6*syncLatency, []*simulation.Node{a, b, c})
+			})
+		}
+	}
 }

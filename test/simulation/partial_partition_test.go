@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -168,4 +169,46 @@ func TestNodeThatReachesBothSidesCampaignsFirst(t *testing.T) {
 	a.Kill()
 	r.commit(e)
 	require.Equal(t, e.Name, e.Status().Leader)
+}
+
+// proposeLargeCommands proposes through each of nodes twice per second.
+func (r *realmTest) proposeLargeCommands(nodes ...*simulation.Node) {
+	r.Repeat(500*time.Millisecond, func() {
+		for _, node := range nodes {
+			r.propose(node, simulation.SmallMessageBytes)
+		}
+	})
+}
+
+func TestLeaderThatReceivesNoLargeMessagesIsReplaced(t *testing.T) {
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
+	for _, follower := range []*simulation.Node{b, c, d, e} {
+		r.dropLargeMessages(follower, a)
+	}
+	r.proposeLargeCommands(b, c, d, e)
+	r.waitUntil(6*time.Second, "a large proposal is acknowledged", func() bool { return slices.ContainsFunc(r.proposals, (*proposal).isAcknowledged) })
+	term := b.Status().Term
+	r.RunFor(time.Minute)
+	require.Equal(t, term, b.Status().Term)
+}
+
+func TestFollowersThatSendNoLargeMessagesDoNotReplaceTheLeader(t *testing.T) {
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
+	term := a.Status().Term
+	r.dropLargeMessages(b, a, c, d, e)
+	r.dropLargeMessages(c, a, b, d, e)
+	r.proposeLargeCommands(b, c, d, e)
+	r.RunFor(time.Minute)
+	require.Equal(t, term, a.Status().Term)
+}
+
+func TestStalledCommitsAreNotTakenForLostBatches(t *testing.T) {
+	r, a, b, c, d, e := bootstrapFiveNodes(t)
+	term := a.Status().Term
+	for _, node := range r.realm.Nodes {
+		node.SyncLatency = 8 * time.Second
+	}
+	r.proposeLargeCommands(b, c, d, e)
+	r.RunFor(time.Minute)
+	require.Equal(t, term, a.Status().Term)
 }

@@ -65,6 +65,39 @@ func (c *Core) listUndeliveredVoters(index uint64) (names []string) {
 	return names
 }
 
+// checkForwarding transfers leadership if the batches of so many voters do not arrive that the others are no majority.
+// Such a leader may have no entry to deliver, so checkDelivery does not notice it.
+func (c *Core) checkForwarding() {
+	var failingNames []string
+	for _, follower := range c.peers.all {
+		if !c.isBatchMissing(follower) {
+			follower.lastForwardProgress = c.now
+			continue
+		}
+		transferTime := time.Duration(follower.answer.Forwarded.Bytes/minDeliveryBytesPerSecond) * time.Second
+		if c.now-max(follower.lastForwardProgress, c.leadership.startedAt) >= deliveryTimeout+transferTime {
+			failingNames = append(failingNames, follower.name)
+		}
+	}
+	isForwarding := func(name string) bool { return c.peers.isReachable(name) && !slices.Contains(failingNames, name) }
+	if len(failingNames) == 0 || c.leadership.transferring || c.log.membership.HasMajority(isForwarding) {
+		return
+	}
+	isEligible := func(_ *peer, progress tracker.Progress) bool { return progress.Match == c.log.lastIndex() }
+	if c.startTransfer("the appends of the followers do not arrive; check the network and its MTU", isEligible) {
+		c.election.abstainUntil = c.now + abstentionPeriod
+	}
+}
+
+// isBatchMissing reports whether follower is a voter that has sent a batch with commands after the last one that has arrived.
+func (c *Core) isBatchMissing(follower *peer) bool {
+	if follower.member == nil || follower.member.Learner || !c.peers.isReachable(follower.name) {
+		return false
+	}
+	answer, received := follower.answer, follower.lastCommandBatch
+	return answer.Term == c.term() && answer.Forwarded.Sequence > 0 && (received.Proposer != answer.Nonce || received.Sequence < answer.Forwarded.Sequence)
+}
+
 // isStalled reports whether the disk or the state machine of the reachable node called name delays its acknowledgements.
 func (c *Core) isStalled(name string) bool {
 	if known := c.peers.find(name); known != nil {

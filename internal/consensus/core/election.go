@@ -176,11 +176,16 @@ func (c *Core) receiveVoteRequest(candidate *peer, request *raftpb.Message) {
 	if request.GetType() == raftpb.MsgPreVote && (c.awaitsOtherCandidate(candidate) || !canPersistVote(c.computeFlags())) {
 		return
 	}
+	candidateLast := wire.EntryID{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	if request.GetType() == raftpb.MsgPreVote && candidate.restartCount > 1 && c.recovery.isInRestartLoop(candidate) && c.canCampaign() && !candidateLast.After(c.log.lastEntry()) {
+		// Each of its boots would campaign first, and end before a slow peer has voted.
+		return
+	}
 	if request.GetType() == raftpb.MsgPreVote && request.GetIndex() < c.log.lastIndex() && request.GetLogTerm() <= c.log.termAt(c.log.lastIndex()) {
 		// The candidate's log is behind, so it cannot win. It may have ignored an earlier PreVote of this node, while it still had a leader.
 		c.advanceCampaign(candidate.id)
 	}
-	if c.recovery.canVoteFor(wire.EntryID{Term: request.GetLogTerm(), Index: request.GetIndex()}) {
+	if c.recovery.canVoteFor(candidateLast) {
 		c.stepRaft(request)
 		return
 	}

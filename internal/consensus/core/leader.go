@@ -28,6 +28,8 @@ type leadership struct {
 	lastCommit time.Duration
 	// lastConnected is the last time at which no follower reached a voter that this node did not.
 	lastConnected time.Duration
+	// startedAt is the time of the election.
+	startedAt time.Duration
 	// stallDuration is the time spent in slow writes or backlogged since the last fast write.
 	stallDuration time.Duration
 	// stallWrittenBytes counts the entries whose write began in that time.
@@ -52,6 +54,7 @@ func (c *Core) tickLeader() {
 	c.raiseFormat()
 	c.checkLeaderDisk()
 	c.checkPartialPartition()
+	c.checkForwarding()
 	c.checkDelivery()
 }
 

@@ -41,8 +41,10 @@ type peer struct {
 	lastHeartbeatResponse time.Duration
 	// lastPresent is the time of its last answer without wire.FlagImpaired.
 	lastPresent time.Duration
-	// unregisteredSince is the time of the first of its latest answers with IsUnregistered, which may span several boots.
-	unregisteredSince time.Duration
+	// A restart loop is a series of restartCount boots, none of which was confirmed or stayed registered for long.
+	// It began at unregisteredSince, and lastUnregistered is its last answer with IsUnregistered or a new nonce.
+	unregisteredSince, lastUnregistered time.Duration
+	restartCount                        int
 	// lastLogChange is when its answers last showed a new boot, a new last index or that it is reachable again.
 	lastLogChange time.Duration
 	// deferredProbe is answered again once the state is durable.
@@ -182,9 +184,7 @@ func (t *peerTable) recordAnswer(sender *peer, header wire.Header, answer *wire.
 	if !t.isReachable(sender.name) || answer.LastIndex != sender.answer.LastIndex || answer.Nonce != sender.answer.Nonce {
 		sender.lastLogChange = t.now
 	}
-	if sender.answer == nil || !sender.answer.IsUnregistered || t.now-sender.lastAnswer > registrationGracePeriods*t.config.GracePeriod {
-		sender.unregisteredSince = t.now
-	}
+	t.trackRestartLoop(sender, answer)
 	sender.answer, sender.answerHeader, sender.lastAnswer = answer, header, t.now
 	sender.flags, sender.refused = header.Flags, false
 	t.verifyAddress(sender)
@@ -192,6 +192,20 @@ func (t *peerTable) recordAnswer(sender *peer, header wire.Header, answer *wire.
 		sender.lastPresent = t.now
 	}
 	return true
+}
+
+// trackRestartLoop is called before answer replaces the last answer of sender.
+func (t *peerTable) trackRestartLoop(sender *peer, answer *wire.Answer) {
+	isNewBoot := sender.answer != nil && answer.Nonce != sender.answer.Nonce
+	if sender.answer == nil || sender.answerHeader.Flags.Has(wire.FlagConfirmed) || t.now-sender.lastUnregistered > registrationGracePeriods*t.config.GracePeriod {
+		sender.unregisteredSince, sender.restartCount = t.now, 0
+	}
+	if isNewBoot {
+		sender.restartCount++
+	}
+	if isNewBoot || answer.IsUnregistered {
+		sender.lastUnregistered = t.now
+	}
 }
 
 func (t *peerTable) clearMembers() {

@@ -64,6 +64,9 @@ func (c *Core) answerProbe(prober *peer, probe *wire.Probe) {
 		IsBelowReserve: c.config.IsBelowReserve(), IsUnregistered: c.recovery.phase != phaseRegistered, HasOnlyVoteFloor: c.recovery.hasOnlyVoteFloor(),
 	}
 	answer.Clock = c.buildClockReport()
+	if p := &c.proposals; !p.isEmpty() && p.lastCommandTerm == c.term() && prober.id == c.leader {
+		answer.Forwarded = wire.Forwarded{Sequence: p.lastCommandSequence, Bytes: p.admittedBytes}
+	}
 	if c.applier.install != nil {
 		answer.InstallIndex = c.applier.install.Index
 	}

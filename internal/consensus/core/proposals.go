@@ -32,6 +32,8 @@ type proposalQueue struct {
 	lastSequence uint64
 	lastSentTerm uint64
 	lastSentAt   time.Duration
+	// lastCommandSequence and lastCommandTerm are those of the last batch that was no barrier.
+	lastCommandSequence, lastCommandTerm uint64
 	// lastBatchCount is the capacity to allocate for the next batch.
 	lastBatchCount int
 	latency        movingAverage
@@ -114,6 +116,7 @@ func (p *proposalQueue) appendBatch(buffer []byte, sender proposer) []byte {
 	next := p.waiting[0]
 	next.sequence, next.term, next.sentAt = p.lastSequence, sender.term, p.now
 	p.waiting, p.waitingBytes = slices.Delete(p.waiting, 0, 1), p.waitingBytes-next.byteCount
+	p.lastCommandSequence, p.lastCommandTerm = next.sequence, next.term
 	p.inFlight, p.lastBatchCount = append(p.inFlight, next), len(next.proposals)
 
 	header.CommandCount = len(next.proposals)

@@ -55,7 +55,7 @@ func (c *Core) setRole(role raft.StateType, leader uint64) {
 	previous := c.role
 	c.role, c.leader = role, leader
 	if role != previous {
-		c.leadership = leadership{lastCommit: c.now, lastConnected: c.now}
+		c.leadership = leadership{lastCommit: c.now, lastConnected: c.now, startedAt: c.now}
 		c.restartElectionTimer(previous)
 	}
 }

@@ -134,16 +134,21 @@ func (r *recovery) isSufficient(membership wire.Membership, findFlags func(name 
 		r.now-r.lastMinority >= r.config.GracePeriod && membership.HasMajority(isUndamaged) && membership.HasAll(isIncludedOrAbsent)
 }
 
-// isAbsent reports whether the peer called name has been silent or impaired for the grace period. A peer in a
-// restart loop never runs long enough to report itself impaired, so its time without a registration counts across boots.
+// isAbsent reports whether the peer called name has been silent or impaired for the grace period, or is in a restart loop.
 func (r *recovery) isAbsent(name string) bool {
-	voter, timeout := r.peers.find(name), max(r.config.GracePeriod, 2*probeInterval)
-	if voter == nil {
-		return false
-	}
-	isUnregistered := voter.answer != nil && voter.answer.IsUnregistered
-	return r.now-voter.lastPresent >= timeout ||
-		isUnregistered && r.now-max(voter.unregisteredSince, r.lastMinority) >= registrationGracePeriods*r.config.GracePeriod+timeout
+	voter := r.peers.find(name)
+	return voter != nil && (r.now-voter.lastPresent >= r.computeAbsenceTimeout() || r.isInRestartLoop(voter))
+}
+
+func (r *recovery) computeAbsenceTimeout() time.Duration {
+	return max(r.config.GracePeriod, 2*probeInterval)
+}
+
+// isInRestartLoop counts the time of voter across its boots, none of which runs long enough to report itself impaired.
+// The time with a registration counts too, because the next boot can void a vote before that of a slower peer is durable.
+func (r *recovery) isInRestartLoop(voter *peer) bool {
+	cannotVote := voter.answer != nil && (voter.answer.IsUnregistered || voter.restartCount > 1)
+	return cannotVote && r.now-max(voter.unregisteredSince, r.lastMinority) >= registrationGracePeriods*r.config.GracePeriod+r.computeAbsenceTimeout()
 }
 
 // hasSufficientAnswers reports whether a sufficient set has answered and stores at least epoch for this node.

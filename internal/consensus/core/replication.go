@@ -30,6 +30,10 @@ type replicationState struct {
 	offeredIndex uint64
 	// lastBatch is the last batch accepted from the peer.
 	lastBatch wire.Batch
+	// lastCommandBatch is the last batch with commands that has arrived from the peer, accepted or not.
+	lastCommandBatch wire.Batch
+	// lastForwardProgress is the last time at which such a batch arrived, or none was known to be missing.
+	lastForwardProgress time.Duration
 }
 
 type sentMessage struct {
@@ -110,11 +114,17 @@ func newConfChange(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChan
 // in order; the follower detects a dropped one when a later one commits.
 func (c *Core) receiveForward(follower *peer, forward *wire.Forward) {
 	l := &c.leadership
-	if !c.isLeader() || forward.Term != c.term() || int64(l.forwardedBytes) > c.config.Memory[memory.ForwardedBatches] {
+	if !c.isLeader() || forward.Term != c.term() {
 		return
 	}
 	batch, err := wire.DecodeBatch(forward.Batch)
 	if err != nil || batch.Proposer == follower.lastBatch.Proposer && batch.Sequence <= follower.lastBatch.Sequence {
+		return
+	}
+	if batch.CommandCount > 0 {
+		follower.lastCommandBatch, follower.lastForwardProgress = batch, c.now
+	}
+	if int64(l.forwardedBytes) > c.config.Memory[memory.ForwardedBatches] {
 		return
 	}
 	if batch.CommandCount > 0 && c.awaitsLinkedClock() {

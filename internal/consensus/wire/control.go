@@ -65,6 +65,8 @@ type Answer struct {
 	IsBelowReserve bool `json:"is_below_reserve,omitempty"`
 	// IsUnregistered means that the node cannot vote before it has registered its boot.
 	IsUnregistered bool `json:"is_unregistered,omitempty"`
+	// Forwarded describes the node's unresolved proposals, if it has sent any of them to the leader of Term.
+	Forwarded Forwarded `json:"forwarded,omitzero"`
 	// InstallIndex is the index of the snapshot that the node is installing.
 	InstallIndex uint64        `json:"install_index,omitempty"`
 	SyncLatency  time.Duration `json:"sync_latency"`
@@ -78,6 +80,14 @@ type Answer struct {
 	// ID of the Bootstrap on its disk, and the sorted names in its configuration.
 	Prepared        uuid.UUID `json:"prepared,omitzero"`
 	ConfiguredNames []string  `json:"configured_names,omitempty"`
+}
+
+// Forwarded lets a leader notice that the batches of a follower do not reach it.
+type Forwarded struct {
+	// Sequence is that of the last batch with commands.
+	Sequence uint64 `json:"sequence"`
+	// Bytes is the size of all unresolved proposals.
+	Bytes int `json:"bytes"`
 }
 
 // Snapshot is the leader's offer of its checkpoint to a follower that is behind its log.
