@@ -14,3 +14,6 @@ Counting the reserve as plain ill health was rejected: when all disks are low, t
 `TestNodesThatCannotApplyReportThatAndGiveUpLeadership` failed before. `TestLeaderIsReplaceableWhileAllNodesAreBelowTheirReserve` guards the rejected variant.
 
 **Cost.** One optional field in an answer. A node of the previous release does not report its reserve.
+
+A later lead was confirmed: a learner below its reserve was promoted, and so raised the majority without adding a node with space. That is now refused while a
+majority has space (`TestLearnerBelowItsReserveIsNotPromoted`).

@@ -18,3 +18,14 @@ The first version took the flag of an abstention for the sender's state, which r
 restart in a bare majority. `TestRestartOfAFollowerInABareMajorityCostsOneGracePeriod` covers it.
 
 **Cost.** Those two kinds of node now count as absent in the [fault bound](../docs/recovery.md#fault-bound). Syncs just below 5 s still delay a restart.
+
+## A restart loop beside a slow disk
+
+An independent model tester found no leader for 90 s when one node had syncs of 1 to 4 s and another restarted at about twice that period.
+
+**Cause.** The looping node registered in each boot, so it was never absent, but its next boot voided its vote before the slow node's was durable.
+
+**Fix.** The time counts across boots until one is confirmed or stays registered for 15 s. That left one of three failing cases in the simulation: each boot
+campaigned first, and ended before the slow vote. A node that can win itself now ignores the PreVote of such a peer.
+
+**Test.** `TestRestartLoopBesideASlowDiskDoesNotBlockAnElection` failed before in 3 of 20 cases.

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -146,6 +147,25 @@ func TestLogStaysBoundedAndAFollowerConvergesUnderLoad(t *testing.T) {
 	follower.Start()
 	r.realm.WaitUntilServing(10*time.Minute, nodes)
 	require.Greater(t, r.installCount, 2)
+}
+
+func TestFollowerWithASlowDiskConvergesAlthoughCheckpointsFollowEachInstall(t *testing.T) {
+	for _, checkpointCount := range []int{2, 5} {
+		t.Run(fmt.Sprintf("checkpoints_per_install=%d", checkpointCount), func(t *testing.T) {
+			r := newRealmTest(t, *simulation.FirstSeed)
+			r.realm.Config.CheckpointEntries, r.fetchCount = 100, 10_000
+			r.minInstallDuration = time.Duration(checkpointCount) * 700 * time.Millisecond
+			nodes := r.bootstrapRealm(3)
+			leader, follower := nodes[0], nodes[2]
+			follower.Kill()
+			r.Repeat(7*time.Millisecond, func() { r.propose(leader, 0) })
+			r.RunFor(10 * time.Second)
+			follower.SyncLatency = 300 * time.Millisecond
+			follower.Start()
+			r.waitUntilServing(nodes...)
+			require.Equal(t, 1, r.installCount)
+		})
+	}
 }
 
 func TestOneEntryCostsOneSyncPerNode(t *testing.T) {

@@ -97,6 +97,31 @@ func TestSoleVoterThatLostOnlyTheCommitOfAMembershipChangeLeadsAgain(t *testing.
 	r.waitUntilServing(first)
 }
 
+func TestRestoredSoleVoterLeadsBesideAStorageNode(t *testing.T) {
+	simulation.RunSeeds(t, 20, func(t *testing.T, seed uint64) {
+		r := newRealmTest(t, seed)
+		r.keepsStoreFiles, r.realm.Config.Network = true, &transport.Endpoint{}
+		nodes := r.realm.AddNodes(2)
+		voter := nodes[r.Random.IntN(2)]
+		for index := range nodes {
+			// The nodes share this slice.
+			voter.Config.Members[index].Storage = nodes[index] != voter
+			nodes[index].DataLost = true
+		}
+		simulation.StartNodes(nodes...)
+		require.NoError(t, r.awaitFuture(nodes[0], func(c *core.Core) *core.Future { return c.Bootstrap([]byte{0}) }))
+		for range 3 {
+			r.RunFor(r.DrawDuration(simulation.DrawItem(r.Scheduler, 50*time.Millisecond, 3*time.Second)))
+			node := simulation.DrawItem(r.Scheduler, nodes...)
+			node.CutPower()
+			node.Start()
+		}
+		r.requireWholeHistory(nodes...)
+		restartOnDisk(voter, voter.FS.Crash(nil).Copy())
+		r.requireWholeHistory(nodes...)
+	})
+}
+
 // addAbsentLearners adds count learners that never start, and lists them in every configuration.
 func (r *realmTest) addAbsentLearners(count int) {
 	for _, learner := range r.realm.AddNodes(count) {

@@ -63,6 +63,7 @@ type prefixMachine struct {
 	// fetchedLength is how far Install has come.
 	fetchedLength int
 	installing    bool
+	installStart  time.Duration
 	// isBlocked makes Apply wait.
 	isBlocked bool
 }
@@ -153,7 +154,10 @@ func (m *prefixMachine) Install(_ context.Context, manifest []byte) error {
 	}
 	m.fetchedLength = max(m.fetchedLength, m.length)
 	m.fetchedLength = max(m.fetchedLength, min(available, m.fetchedLength+m.test.fetchCount))
-	m.installing = m.fetchedLength < target
+	if !m.installing {
+		m.installStart = m.test.Now()
+	}
+	m.installing = m.fetchedLength < target || m.test.Now()-m.installStart < m.test.minInstallDuration
 	if m.installing {
 		return simulation.ErrWouldBlock
 	}

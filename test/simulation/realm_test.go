@@ -33,6 +33,8 @@ type realmTest struct {
 	// fetchCount is the count of entries that one call of Install fetches.
 	fetchCount   int
 	installCount int
+	// minInstallDuration is the time that an install spends in syncs, however little it fetches.
+	minInstallDuration time.Duration
 }
 
 func newRealmTest(t *testing.T, seed uint64) *realmTest {

@@ -46,7 +46,7 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	// Sync is fdatasync. After a failure the unsynced content is undefined, so
-	// the caller must not retry.
+	// the caller must not retry without writing all of it again.
 	Sync() error
 	Truncate(size int64) error
 	Size() (int64, error)

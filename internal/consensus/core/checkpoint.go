@@ -76,10 +76,12 @@ func (c *Core) compactLog() {
 	if c.log.baseIndex == last {
 		return
 	}
-	isWithin := func(index uint64, checkpointCount float64) bool {
+	isWithinBytes := func(index uint64, checkpointCount float64) bool {
 		return float64(c.log.countBytes(index, last)) <= checkpointCount*float64(c.config.CheckpointBytes) &&
-			float64(last-index) <= checkpointCount*float64(c.config.CheckpointEntries) &&
 			c.log.countBytes(index, c.log.hardState.Commit) <= c.computeMaxCommittedBytes()
+	}
+	isWithin := func(index uint64, checkpointCount float64) bool {
+		return isWithinBytes(index, checkpointCount) && float64(last-index) <= checkpointCount*float64(c.config.CheckpointEntries)
 	}
 	target := last
 	if c.now-c.applier.lastCheckpoint < compactionDelay {
@@ -92,8 +94,13 @@ func (c *Core) compactLog() {
 			if !c.peers.isReachable(follower.name) {
 				return
 			}
-			for _, needed := range []uint64{progress.Next - 1, progress.Match, follower.answer.InstallIndex, follower.offeredIndex} {
-				if needed >= max(c.log.baseIndex, progress.Match) && needed < target && isWithin(needed, followerRetention) {
+			isRetained := isWithin
+			if follower.offeredIndex > 0 {
+				// On a slow disk, even an install with little to fetch can outlast the bound on the count of entries.
+				isRetained = isWithinBytes
+			}
+			for _, needed := range []uint64{progress.Next - 1, progress.Match, follower.answer.InstallIndex, follower.answer.LastIndex, follower.offeredIndex} {
+				if needed >= max(c.log.baseIndex, progress.Match) && needed < target && isRetained(needed, followerRetention) {
 					target = needed
 				}
 			}

@@ -8,7 +8,7 @@ import (
 )
 
 func (c *Core) offerSnapshot(follower *peer, term uint64) {
-	c.sendControl(follower, wire.Control{Snapshot: &wire.Snapshot{Term: term, Checkpoint: c.log.checkpoint}})
+	c.sendControl(follower, wire.Control{Snapshot: &wire.Snapshot{Term: term, Checkpoint: c.log.checkpoint, BaseIndex: c.log.baseIndex}})
 	// The answer names the snapshot being installed, after which compactLog keeps the entries.
 	follower.offeredIndex = c.log.checkpoint.Index
 	c.sendProbe(follower)
@@ -32,6 +32,10 @@ func (c *Core) receiveSnapshot(leader *peer, snapshot *wire.Snapshot) {
 	}
 	switch {
 	case a.install != nil && (offered.Index >= a.install.Index || offered.Manifest == nil):
+	case a.install == nil && snapshot.BaseIndex > 0 && c.log.hardState.Commit >= snapshot.BaseIndex:
+		// The acknowledgement of the last install may still wait for the disk. Another install would delay it again.
+		commit := c.log.hardState.Commit
+		c.matchCommitted(leader.id, snapshot.Term, &wire.Checkpoint{Index: commit, Term: c.log.termAt(commit)})
 	case offered.Manifest == nil:
 		c.finishInstall(*offered)
 	default:

@@ -283,6 +283,7 @@ func (d *Disk) Maintain() error {
 	}
 	if d.recovered.Swap(false) {
 		if err := d.options.FS.Remove(d.joinPath(damagedWALName)); err != nil {
+			d.recovered.Store(true)
 			return err
 		}
 	}

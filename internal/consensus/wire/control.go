@@ -94,6 +94,8 @@ type Forwarded struct {
 type Snapshot struct {
 	// IsOptional marks the reply to Answer.IsTaskStalled.
 	IsOptional bool `json:"is_optional,omitempty"`
+	// BaseIndex is the index after which the leader has all entries; 0 if it does not say.
+	BaseIndex uint64 `json:"base_index,omitempty"`
 
 	Term       uint64     `json:"term"`
 	Checkpoint Checkpoint `json:"checkpoint"`

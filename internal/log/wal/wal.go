@@ -155,8 +155,8 @@ func (l *Log) hasRoom(record Record) bool {
 	return file.version == l.selectVersion() && file.version.countSectors(file.offset+record.countBytes()) <= file.size/sectorBytes
 }
 
-// Write appends record and syncs it. After syscall.ENOSPC from a write the call
-// may be repeated; any other failure, and a failed sync of record, is permanent.
+// Write appends record and syncs it. After syscall.ENOSPC the call may be repeated with the same
+// record. That does not trust a failed sync, because it writes all sectors again. Any other failure is permanent.
 // Write must not run concurrently with itself or Close.
 func (l *Log) Write(record Record) (Sequence, error) {
 	if l.failure != nil {
@@ -165,13 +165,23 @@ func (l *Log) Write(record Record) (Sequence, error) {
 	if len(record.Data) > maxRecordBytes {
 		return 0, fmt.Errorf("WAL record has %d bytes; the limit is %d", len(record.Data), maxRecordBytes)
 	}
-	if err := l.writeRecord(record); err != nil {
+	if err := l.commitRecord(record); err != nil {
 		if !errors.Is(err, syscall.ENOSPC) {
 			l.failure = err
 		}
 		return 0, err
 	}
-	return l.finishWrite(record, l.current.Sync())
+	return l.finishWrite(record), nil
+}
+
+func (l *Log) commitRecord(record Record) error {
+	if err := l.writeRecord(record); err != nil {
+		return err
+	}
+	if err := l.current.Sync(); err != nil {
+		return err
+	}
+	return l.confirmRecord()
 }
 
 // encodeRecord sets l.buffer to the sectors that append record to file.
@@ -183,15 +193,8 @@ func (l *Log) encodeRecord(file *openFile, record Record) {
 // computeFileOffset returns where l.buffer belongs.
 func (l *Log) computeFileOffset() int64 { return l.current.sectorIndex() * sectorBytes }
 
-// finishWrite records err, the outcome of the sync of l.buffer.
-func (l *Log) finishWrite(record Record, err error) (Sequence, error) {
-	if err == nil {
-		err = l.confirmRecord()
-	}
-	if err != nil {
-		l.failure = vfs.MarkPermanent(err)
-		return 0, l.failure
-	}
+// finishWrite advances the log past record, which is durable.
+func (l *Log) finishWrite(record Record) Sequence {
 	file := l.current
 	file.advance(file.offset+recordHeaderBytes+int64(len(record.Data)), l.buffer, file.sectorIndex())
 	if cap(l.buffer) > maxRetainedBuffer {
@@ -201,7 +204,7 @@ func (l *Log) finishWrite(record Record, err error) (Sequence, error) {
 	defer l.mutex.Unlock()
 	l.usedBytes = file.offset
 	l.lastSequence++
-	return l.lastSequence, nil
+	return l.lastSequence
 }
 
 // confirmRecord follows the sync of a record. It ensures that Open would return the record or report a Loss.

@@ -196,6 +196,34 @@ func TestFailedSyncIsPermanentAndReopeningSyncsTheRecord(t *testing.T) {
 	require.Equal(t, Sequence(1), last)
 }
 
+func TestWriteIsRepeatableAfterENOSPCFromAnyOperation(t *testing.T) {
+	const recordCount = 10
+	for failingIndex, hasFailed := 0, true; hasFailed; failingIndex++ {
+		fs, operationCount := vfs.NewMemory(), 0
+		log, _, _ := openAndVerify(t, fs)
+		fs.SetHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationRead {
+				return nil
+			}
+			if operationCount++; operationCount == failingIndex+1 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		for sequence := Sequence(1); sequence <= recordCount; sequence++ {
+			_, err := log.Write(Record{Data: buildRecord(sequence)})
+			if errors.Is(err, syscall.ENOSPC) {
+				_, err = log.Write(Record{Data: buildRecord(sequence)})
+			}
+			require.NoError(t, err, "operation %d", failingIndex)
+			reopened, _, last := openAndVerify(t, fs.Crash(nil))
+			require.Equal(t, sequence, last, "operation %d", failingIndex)
+			require.False(t, reopened.Loss().IsPossible(), "operation %d", failingIndex)
+		}
+		hasFailed = operationCount > failingIndex
+	}
+}
+
 func TestFilesGrowWithTheBytesBetweenReleasesAndAreRecycled(t *testing.T) {
 	for recordsPerRelease, expectedFileBytes := range map[int]int64{10: 8 << 10, 1000: 64 << 10} {
 		log, err := Open(vfs.NewMemory(), "wal", Options{MinFileBytes: 8 << 10, MaxFileBytes: 64 << 10}, ignoreRecord)
