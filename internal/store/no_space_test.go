@@ -1,7 +1,7 @@
 package store
 
 import (
-	"fmt"
+	"crypto/rand"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -46,15 +46,18 @@ func TestNodeOutlivesENOSPCFromEachKindOfChange(t *testing.T) {
 			})
 			full, other := realm.nodes[4], realm.nodes[0]
 			failureCount := full.refuseOperation(operation, pathPart)
-			round := 0
 			waitUntil(t, "the operation is repeated", func() bool {
-				round++
-				other.appendBatches(fmt.Sprint("round-", round), 5)
+				// An append is refused while the full node leads.
+				_, _ = other.tryAppend([]api.StreamAppend{{
+					Stream: "hq/load", ExpectedVersion: api.AnyVersion,
+					Events: []api.NewEvent{{ID: rand.Text(), Type: "Padded", Data: make([]byte, 6<<10), Binary: true}},
+				}})
 				return failureCount.Load() >= 2 || full.lifetime.Err() != nil
 			})
 			require.NoError(t, full.lifetime.Err(), "the node has ended")
 			full.disk.SetHook(nil)
 			waitForAppendCode(full, "")
+			realm.waitUntilEqual()
 			full.restart(func() { full.disk = full.disk.Crash(nil) })
 			require.False(t, full.Consensus().Status().Damaged)
 			require.Equal(t, other.replay(api.ReadEventsRequest{}), full.replay(api.ReadEventsRequest{}))
