@@ -39,15 +39,20 @@ type Options struct {
 // Kind tells the other end what a stream is for.
 type Kind byte
 
+// kindKeepalive has no Handler.
+const kindKeepalive Kind = math.MaxUint8
+
 // Handler serves one stream, which is closed when it returns. Its ctx ends with the session.
 type Handler func(ctx context.Context, stream *Stream)
 
 // Session is one end of a multiplexed connection. Methods are safe for concurrent use.
 type Session struct {
-	conn      *meteredConn
-	session   *yamux.Session
-	isPinging atomic.Bool
-	roundTrip atomic.Int64
+	conn                          *meteredConn
+	session                       *yamux.Session
+	isPinging, isSendingKeepalive atomic.Bool
+	// receivedAtPing is the count of received bytes at the last call of Ping.
+	receivedAtPing atomic.Uint64
+	roundTrip      atomic.Int64
 }
 
 // NewSession takes ownership of conn.
@@ -121,15 +126,34 @@ func (s *Session) Serve(ctx context.Context, handlers map[Kind]Handler) error {
 	}
 }
 
-// Ping makes the other end send a few bytes. It does not wait for them, and does nothing while an earlier one is unanswered.
+// Ping makes the other end send a few bytes, and does not wait for them. While an earlier one is unanswered,
+// it only acknowledges the bytes received since the last call, behind which that answer may be queued.
 func (s *Session) Ping() {
+	received := s.conn.received.Load()
+	hasReceived := s.receivedAtPing.Swap(received) != received
 	if s.isPinging.Swap(true) {
+		if hasReceived {
+			s.sendKeepalive()
+		}
 		return
 	}
 	go func() {
 		defer s.isPinging.Store(false)
 		if elapsed, err := s.session.Ping(); err == nil && (s.RoundTrip() == 0 || elapsed < s.RoundTrip()) {
 			s.roundTrip.Store(int64(elapsed))
+		}
+	}()
+}
+
+// sendKeepalive opens and closes a stream, because yamux sends only one ping at a time.
+func (s *Session) sendKeepalive() {
+	if s.isSendingKeepalive.Swap(true) {
+		return
+	}
+	go func() {
+		defer s.isSendingKeepalive.Store(false)
+		if stream, err := s.Open(kindKeepalive); err == nil {
+			_ = stream.Close()
 		}
 	}()
 }

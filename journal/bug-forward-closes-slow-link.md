@@ -1,0 +1,14 @@
+# A large forwarded append closed a slow link
+
+An independent model tester found it. At 64 kbit/s, each attempt to forward 320 kB closed a healthy uplink after about 12 s, and none arrived.
+
+**Cause.** The receiving end acknowledges data with a ping. Its answer was queued behind the append, and yamux sends no second ping before that. So the sender heard nothing for 6.5 s.
+
+**Fix.** If bytes have arrived while a ping is unanswered, `Session.Ping` opens and closes a stream that has no handler. Earlier releases close such a stream too.
+Without new bytes it sends nothing, so a failed link is detected as before.
+
+**Wrong guess:** a test with a slow writer would show it. There yamux lets the answer overtake the data; the test needs a socket buffer.
+
+**Tests.** `TestPingSendsBytesWhileItsAnswerIsQueuedBehindData` failed before. In the tester's script, the append now arrives after 41 s, of which its bytes need 40 s.
+
+**Cost.** A few frame headers per acknowledgement, in that state only.
