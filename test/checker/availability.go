@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -34,12 +35,21 @@ func (c *originCheck) checkAvailability() {
 	c.addUnavailability(longestGap)
 }
 
-// checkRefusalDelay checks an append whose route has been down for long enough to be
-// detected. It skips one near any other fault, such as a paused node, which may delay the answer.
+// checkRefusalDelay checks an append whose route has been down for long enough to be detected.
+// It skips one near a fault that may delay the answer: that of the receiving node, or of a relay or its links.
 func (c *originCheck) checkRefusalDelay(operation *Operation) {
 	start, end := operation.Call-c.limits.MaxLinkDetection, operation.Call+c.limits.MaxRefusalDelay
-	mayDelay := func(fault Fault) bool { return fault.BlockedLink == Link{} && fault.Start <= end && start <= fault.End }
-	if c.topology.hasRoute(operation.Realm, c.origin, start, end) || slices.ContainsFunc(c.manifest.Faults, mayDelay) {
+	if c.topology.hasRoute(operation.Realm, c.origin, start, end) {
+		return
+	}
+	node, relays := c.findReceivingNode(operation), c.topology.listReachableRelays(operation.Realm, start, end)
+	mayDelay := func(fault Fault) bool {
+		affectsRelay := func(relay string) bool {
+			return fault.mayFailNode(relay, "") || slices.Contains(fault.ImpairedLink[:], relay)
+		}
+		return fault.overlaps(start, end) && (fault.mayFailNode(operation.Realm, node) || slices.ContainsFunc(relays, affectsRelay))
+	}
+	if slices.ContainsFunc(c.manifest.Faults, mayDelay) {
 		return
 	}
 	if operation.Error != nil {
@@ -48,6 +58,16 @@ func (c *originCheck) checkRefusalDelay(operation *Operation) {
 	if operation.Return > end {
 		c.rejectOperation(PromisePromptRefusal, operation, "no answer within %v although %s had been unreachable for %v", c.limits.MaxRefusalDelay, c.origin, c.limits.MaxLinkDetection)
 	}
+}
+
+// findReceivingNode returns the only node that operation, an append, was sent to, or "" if the client may have used others.
+func (h *historyCheck) findReceivingNode(operation *Operation) string {
+	_, node, _ := strings.Cut(operation.Client, " ")
+	hasNode := func(realm Realm) bool { return slices.Contains(realm.Nodes, node) }
+	if operation.Append.HasRetries || operation.IsKurrentDB || !slices.ContainsFunc(h.manifest.Realms, hasNode) {
+		return ""
+	}
+	return node
 }
 
 // mayLackDeletedEvents reports whether operation's realm reads deleted events through an uplink that a fault may have interrupted.
@@ -82,9 +102,21 @@ func newTopology(manifest Manifest) topology {
 
 // hasRoute is false if every path from source to target has a link that was blocked from start to end.
 func (t topology) hasRoute(source, target string, start, end time.Duration) bool {
-	if len(t.linksByRealm) == 0 {
-		return true
+	return len(t.linksByRealm) == 0 || t.findReachableRealms(source, target, start, end)[target]
+}
+
+// listReachableRelays returns the other realms with several links to which source has a route.
+func (t topology) listReachableRelays(source string, start, end time.Duration) (relays []string) {
+	for realm := range t.findReachableRealms(source, "", start, end) {
+		if realm != source && len(t.linksByRealm[realm]) > 1 {
+			relays = append(relays, realm)
+		}
 	}
+	return relays
+}
+
+// findReachableRealms follows the links that were not blocked from start to end. It stops once it has reached target.
+func (t topology) findReachableRealms(source, target string, start, end time.Duration) map[string]bool {
 	coversCall := func(period interval) bool { return period.start <= start && end <= period.end }
 	isReached := map[string]bool{source: true}
 	for queue := []string{source}; len(queue) > 0 && !isReached[target]; queue = queue[1:] {
@@ -96,5 +128,5 @@ func (t topology) hasRoute(source, target string, start, end time.Duration) bool
 			}
 		}
 	}
-	return isReached[target]
+	return isReached
 }

@@ -20,10 +20,15 @@ type Limits struct {
 	MaxClockError time.Duration
 	// MaxRefusalDelay bounds an append to a realm to which there has been no route for MaxLinkDetection.
 	MaxRefusalDelay, MaxLinkDetection time.Duration
+	// MaxRecovery bounds the time after the end of a fault in which it may cause a refusal.
+	MaxRecovery time.Duration
 }
 
 // DefaultLimits allow for a loaded host.
-var DefaultLimits = Limits{MaxUnavailability: time.Minute, MaxClockError: 10 * time.Second, MaxRefusalDelay: 3 * time.Second, MaxLinkDetection: 10 * time.Second}
+var DefaultLimits = Limits{
+	MaxUnavailability: time.Minute, MaxClockError: 10 * time.Second, MaxRefusalDelay: 3 * time.Second, MaxLinkDetection: 10 * time.Second,
+	MaxRecovery: 10 * time.Second,
+}
 
 // historyCheck has what the checks of all realms share.
 type historyCheck struct {
@@ -173,6 +178,7 @@ func (h *historyCheck) checkOutcome(operation *Operation, isRemote bool) {
 		h.checkHiddenSelection(operation)
 		isPermitted = false
 	}
+	h.checkRefusalCause(operation, isRemote)
 	if operation.Error != nil {
 		outcome = operation.Error.Code
 		isExpected := slices.Contains(faultCodes, outcome) || operation.isConflict()

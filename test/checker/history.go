@@ -27,6 +27,8 @@ type Manifest struct {
 	// Links is empty if the topology is unknown.
 	Links  []Link  `json:"links"`
 	Faults []Fault `json:"faults"`
+	// HasAllFaults is true if the run had no other faults than Faults.
+	HasAllFaults bool `json:"has_all_faults,omitzero"`
 	// GrantedPrefixes select the streams that the user of a restricted Operation may read and append to.
 	GrantedPrefixes []string `json:"granted_prefixes,omitzero"`
 	// Exports has, by origin, the only prefixes that other realms receive. They do not change, and the run has no builds.
@@ -65,6 +67,15 @@ type Fault struct {
 	RealmWithoutMajority string `json:"realm_without_majority,omitzero"`
 	// BlockedLink delivered nothing for the whole time from Start to End.
 	BlockedLink Link `json:"blocked_link,omitzero"`
+	// ImpairedLink delivered nothing in one direction.
+	ImpairedLink Link `json:"impaired_link,omitzero"`
+	// Realm and Node, if set, limit the nodes that may have failed. No node fails because of a BlockedLink or an ImpairedLink.
+	Realm string `json:"realm,omitzero"`
+	Node  string `json:"node,omitzero"`
+	// FailsNoNode is true for a fault during which every node must keep serving, such as that of a worker or a clock.
+	FailsNoNode bool `json:"fails_no_node,omitzero"`
+	// FillsDisk is true if Node had no free space.
+	FillsDisk bool `json:"fills_disk,omitzero"`
 }
 
 // A group is the unit of the linearizability check: the streams REALM/SCOPE/GROUP/INDEX.
@@ -101,6 +112,8 @@ type Operation struct {
 	// WantID is the want that the call creates.
 	WantID string     `json:"want_id,omitzero"`
 	Error  *api.Error `json:"error,omitzero"`
+	// IsAbandoned is true if the caller's own timeout or cancellation may have caused Error.
+	IsAbandoned bool `json:"is_abandoned,omitzero"`
 }
 
 // Append is an atomic append.

@@ -33,6 +33,7 @@ const (
 	PromiseAvailability    Promise = "availability"
 	PromiseOwnership       Promise = "ownership"
 	PromisePromptRefusal   Promise = "prompt_refusal"
+	PromiseRefusalCause    Promise = "refusal_cause"
 	PromiseListing         Promise = "listing"
 	PromiseAuthorization   Promise = "authorization"
 	PromiseExports         Promise = "exports"

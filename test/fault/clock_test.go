@@ -27,7 +27,7 @@ var tickJob = api.Job{
 func (r realmInjector) stepClock(ctx context.Context, random *rand.Rand) error {
 	node := traffic.ChooseItem(random, r.realm.Nodes...)
 	offset := traffic.ChooseItem[time.Duration](random, -1, 1) * traffic.ChooseItem(random, time.Minute, time.Hour, year)
-	defer r.beginFault(checker.Fault{}, "node %s: clock offset %v", node.Name, offset)()
+	defer r.beginFault(checker.Fault{FailsNoNode: true}, "node %s: clock offset %v", node.Name, offset)()
 	if err := setClocks(ctx, offset, node); err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (r realmInjector) withWrongClocks(episode faultSource) faultSource {
 		if offset == 0 {
 			return episode(ctx, random)
 		}
-		defer r.beginFault(checker.Fault{}, "realm %s: all clocks have offset %v", r.realm.Name, offset)()
+		defer r.beginFault(checker.Fault{FailsNoNode: true}, "realm %s: all clocks have offset %v", r.realm.Name, offset)()
 		if err := setClocks(ctx, offset, r.realm.Nodes...); err != nil {
 			return err
 		}

@@ -45,7 +45,7 @@ func (i *injector) defineDuplicateSite() *fleet.Node {
 func (i *injector) newDuplicateSource() faultSource {
 	duplicate := i.defineDuplicateSite()
 	return func(ctx context.Context, random *rand.Rand) error {
-		defer i.beginFault(checker.Fault{}, "realm %s: duplicate", duplicate.Realm)()
+		defer i.beginFault(checker.Fault{FailsNoNode: true}, "realm %s: duplicate", duplicate.Realm)()
 		defer duplicate.Kill()
 		err := callWithTimeout(ctx, harness.Timeout, func(ctx context.Context) error {
 			return errors.Join(duplicate.Start(), fleet.BootstrapRealm(ctx, duplicate), duplicate.WaitForStatus(ctx, checkRejectedByHeadquarters))

@@ -141,3 +141,22 @@ func TestAppendsAcrossASilentLinkAreRefusedPromptly(t *testing.T) {
 	p.linkOutage = time.Hour
 	runInChildProcess(t, func() { requireCoverage(t, p, "unroutable_append/owner_unreachable") })
 }
+
+// The site's only node gets no fault, so its appends are examined whenever those of headquarters fail.
+func TestAppendsAcrossASilentLinkAreRefusedPromptlyDuringOtherFaults(t *testing.T) {
+	t.Parallel()
+	p := newShortPlan(8, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 5}, classLink, classKill, classPause, classClock)
+	p.linkOutage = time.Hour
+	runInChildProcess(t, func() { requireCoverage(t, p, "unroutable_append/owner_unreachable", "fault_free_append") })
+}
+
+func TestNothingIsRefusedWithoutAFault(t *testing.T) {
+	t.Parallel()
+	p := newShortPlan(13, harness.Shape{Sites: 1, Nodes: 3, HQNodes: 3, Workers: 1})
+	p.duration = 10 * time.Second
+	counts := runPlan(t, p).Counts
+	require.Zero(t, counts["faults"])
+	for _, name := range []string{"fault_free_append", "fault_free_read", "fault_free_replay", "fault_free_want", "remote_append/ok"} {
+		require.Positive(t, counts[name], name)
+	}
+}

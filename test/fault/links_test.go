@@ -56,6 +56,7 @@ type failedLink struct {
 // rotateLinkFaults keeps a third of the links, rounded up, failed until the run
 // ends. One link fails before another heals, so two or more links are never all up.
 func (i *injector) rotateLinkFaults(ctx context.Context, random *rand.Rand) (err error) {
+	defer i.beginFault(checker.Fault{FailsNoNode: true}, "healed links get random rates and delays")()
 	var failed []failedLink
 	working, failedCount := slices.Clone(i.links), (len(i.links)+2)/3
 	for step := 0; err == nil && (step < failedCount || i.sleepWithinRun(ctx, chooseDuration(random, i.linkOutage/time.Duration(failedCount)))); step++ {
@@ -93,7 +94,7 @@ func (i *injector) failLink(ctx context.Context, random *rand.Rand, link checker
 	if losesAnswers {
 		settings.State, err = linkproxy.StateCut, errors.Join(proxy.SetSettings(oneWay), notify.Sleep(ctx, time.Second))
 	} else if random.IntN(4) == 0 {
-		settings, fault = oneWay, checker.Fault{}
+		settings, fault = oneWay, checker.Fault{ImpairedLink: link}
 	}
 	err = errors.Join(err, proxy.SetSettings(settings))
 	return failedLink{link, proxy, i.beginFault(fault, "link %v: %s, direction %s", link, settings.State, settings.Direction)}, err

@@ -22,7 +22,7 @@ func (r realmInjector) stallAllDisks(ctx context.Context, random *rand.Rand) err
 		}
 		return err
 	}
-	defer r.beginFault(checker.Fault{}, "realm %s: all disks stall", r.realm.Name)()
+	defer r.beginFault(checker.Fault{Realm: r.realm.Name}, "realm %s: all disks stall", r.realm.Name)()
 	if err := setSyncDelays(600); err != nil {
 		return err
 	}

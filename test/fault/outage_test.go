@@ -30,7 +30,7 @@ func (r realmInjector) killMajority(ctx context.Context, random *rand.Rand) erro
 	if err != nil {
 		return err
 	}
-	endOutage := r.beginFault(checker.Fault{RealmWithoutMajority: r.realm.Name}, "realm %s: kill %d nodes", r.realm.Name, len(nodes))
+	endOutage := r.beginFault(checker.Fault{Realm: r.realm.Name, RealmWithoutMajority: r.realm.Name}, "realm %s: kill %d nodes", r.realm.Name, len(nodes))
 	err = errors.Join(killDuringSlowWrites(ctx, nodes), runConcurrently(damageSteps))
 	sleepRandomly(ctx, random, faultDurations...)
 	for _, node := range shuffleItems(random, nodes) {
@@ -48,7 +48,7 @@ func (r realmInjector) killLastCopy(ctx context.Context, random *rand.Rand) erro
 	nodes, size := shuffleItems(random, r.realm.Nodes), r.minoritySize()
 	damagedEnd := size + traffic.ChooseItem(random, min(1, size), size)
 	lagging, damaged, intact := nodes[:size], nodes[size:damagedEnd], nodes[damagedEnd:]
-	defer r.beginFault(checker.Fault{}, "realm %s: kill %d nodes, so that they lag", r.realm.Name, size)()
+	defer r.beginFault(checker.Fault{Realm: r.realm.Name}, "realm %s: kill %d nodes, so that they lag", r.realm.Name, size)()
 	if err := killNodes(lagging...); err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (r realmInjector) killLastCopy(ctx context.Context, random *rand.Rand) erro
 	if err := errors.Join(err, r.holdFault(ctx, random)); err != nil {
 		return err
 	}
-	endOutage := r.beginFault(checker.Fault{RealmWithoutMajority: r.realm.Name}, "realm %s: kill all nodes, and start %s last", r.realm.Name, intact[0].Name)
+	endOutage := r.beginFault(checker.Fault{Realm: r.realm.Name, RealmWithoutMajority: r.realm.Name}, "realm %s: kill all nodes, and start %s last", r.realm.Name, intact[0].Name)
 	err = errors.Join(killNodes(nodes...), runConcurrently(damageSteps))
 	for _, node := range nodes {
 		if node == intact[0] {
@@ -71,15 +71,20 @@ func (r realmInjector) killLastCopy(ctx context.Context, random *rand.Rand) erro
 func (r realmInjector) prepareDamage(ctx context.Context, random *rand.Rand, nodes []*fleet.Node, faults []diskFault) (damageSteps, repairs []func() error, err error) {
 	for _, node := range nodes {
 		fault, target := traffic.ChooseItem(random, faults...), faultTarget{realmInjector: r, node: node, random: traffic.DeriveRandom(random)}
+		endPreparation := r.beginFault(newNodeFaultRecord(node), "node %s: prepare %s", node.Name, fault.name)
 		damage, err := fault.prepare(ctx, target)
+		endPreparation()
 		if err != nil {
 			return nil, nil, err
 		}
 		damageSteps = append(damageSteps, func() error {
-			defer r.beginFault(checker.Fault{}, "node %s: %s", node.Name, fault.name)()
+			defer r.beginFault(newNodeFaultRecord(node), "node %s: %s", node.Name, fault.name)()
 			return damage()
 		})
-		repairs = append(repairs, func() error { return target.waitForRepair(ctx) })
+		repairs = append(repairs, func() error {
+			defer r.beginFault(newNodeFaultRecord(node), "node %s: repair", node.Name)()
+			return target.waitForRepair(ctx)
+		})
 	}
 	return damageSteps, repairs, nil
 }

@@ -110,7 +110,7 @@ func runPlan(t *testing.T, p plan) *checker.Report {
 	if p.Workers == 0 {
 		p.BuildRequestsPerSecond = 0
 	}
-	config := traffic.Config{Workload: p.Workload, Links: listLinks(options)}
+	config := traffic.Config{Workload: p.Workload, Links: listLinks(options), HasAllFaults: true}
 	if p.exportsHalf {
 		configureExports(&options, &config)
 	}

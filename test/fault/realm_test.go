@@ -47,12 +47,24 @@ func (r realmInjector) injectNodeFaults(ctx context.Context, random *rand.Rand) 
 	}
 	return callWithTimeout(ctx, harness.Timeout, func(ctx context.Context) error {
 		for _, node := range r.realm.Nodes {
-			if err := node.WaitForStatus(ctx, fleet.CheckReady); err != nil {
+			if err := r.waitForRecovery(ctx, node); err != nil {
 				return fmt.Errorf("after all faults of %s ended: %w", r.realm.Name, err)
 			}
 		}
 		return nil
 	})
+}
+
+// waitForRecovery waits until node is ready. If it is not yet, the wait counts as a fault of node.
+func (r realmInjector) waitForRecovery(ctx context.Context, node *fleet.Node) error {
+	if status, err := node.FetchStatus(ctx); err != nil || fleet.CheckReady(status) != nil {
+		defer r.beginFault(newNodeFaultRecord(node), "node %s: recover", node.Name)()
+	}
+	return node.WaitForStatus(ctx, fleet.CheckReady)
+}
+
+func newNodeFaultRecord(node *fleet.Node) checker.Fault {
+	return checker.Fault{Realm: node.Realm, Node: node.Name}
 }
 
 func (r realmInjector) minoritySize() int {
@@ -102,7 +114,9 @@ func (r realmInjector) failMinority(ctx context.Context, random *rand.Rand) erro
 		}
 		node := nodes[slices.IndexFunc(nodes, func(node *fleet.Node) bool { return !slices.Contains(failed, node) })]
 		fault := traffic.ChooseItem(random, faults...)
-		defer r.beginFault(checker.Fault{}, "node %s: %s", node.Name, fault.name)()
+		record := newNodeFaultRecord(node)
+		record.FillsDisk = fault.class == classFull
+		defer r.beginFault(record, "node %s: %s", node.Name, fault.name)()
 		undo, err := fault.inject(ctx, faultTarget{realmInjector: r, node: node, random: traffic.DeriveRandom(random)})
 		if err != nil {
 			return fmt.Errorf("inject %q into %s: %w", fault.name, node.Name, err)
@@ -122,7 +136,7 @@ func (r realmInjector) blockRandomPeers(ctx context.Context, random *rand.Rand) 
 	if err != nil {
 		return err
 	}
-	majority, fault := nodes[r.minoritySize():], checker.Fault{}
+	majority, fault := nodes[r.minoritySize():], checker.Fault{Realm: r.realm.Name}
 	if r.hasClass(classOutage) && random.IntN(3) == 0 {
 		majority, fault.RealmWithoutMajority = nil, r.realm.Name
 	}
@@ -153,7 +167,7 @@ func (r realmInjector) injectWorkerFault(ctx context.Context, random *rand.Rand)
 		return err
 	}
 	action := traffic.ChooseItem(random, "kill", "stop", "pause", string(linkproxy.StateCut), string(linkproxy.StateBlackhole))
-	defer r.beginFault(checker.Fault{}, "worker %s: %s", worker.Name, action)()
+	defer r.beginFault(checker.Fault{FailsNoNode: true}, "worker %s: %s", worker.Name, action)()
 	undo := worker.Start
 	switch action {
 	case "kill":

@@ -18,7 +18,7 @@ func (r realmInjector) newRevocationSource() faultSource {
 	builds := r.local.NewClient(r.realm.Name)
 	return func(ctx context.Context, random *rand.Rand) error {
 		worker := traffic.ChooseItem(random, r.realm.Workers...)
-		defer r.beginFault(checker.Fault{}, "worker %s: isolate, and revoke its runs", worker.Name)()
+		defer r.beginFault(checker.Fault{FailsNoNode: true}, "worker %s: isolate, and revoke its runs", worker.Name)()
 		// Without the drain, a successor often goes to the isolated worker, and starts only after the old job's end.
 		if err := drainWorker(ctx, builds, api.DrainWorkerRequest{Name: worker.Name}); err != nil {
 			return err

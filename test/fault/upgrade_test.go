@@ -44,7 +44,7 @@ func (r realmInjector) upgradeNodes(ctx context.Context) error {
 	}
 	for index, node := range r.realm.Nodes {
 		r.sleepWithinRun(ctx, r.duration/time.Duration(2*len(r.realm.Nodes)))
-		endFault := r.beginFault(checker.Fault{}, "node %s: upgrade", node.Name)
+		endFault := r.beginFault(newNodeFaultRecord(node), "node %s: upgrade", node.Name)
 		if index%2 == 0 {
 			node.Stop()
 		}
@@ -63,7 +63,7 @@ func (r realmInjector) upgradeNodes(ctx context.Context) error {
 }
 
 func (r realmInjector) upgradeWorker(worker *fleet.Worker) error {
-	defer r.beginFault(checker.Fault{}, "worker %s: upgrade", worker.Name)()
+	defer r.beginFault(checker.Fault{FailsNoNode: true}, "worker %s: upgrade", worker.Name)()
 	worker.SetExecutable(r.executable)
 	worker.Stop()
 	return worker.Start()

@@ -58,15 +58,15 @@ func recordBuildQuery[Request, Answer any](
 	if api.CodeOf(err) == api.CodeNotFound {
 		err = nil
 	}
-	r.endBuildQuery(operation, summarize(answer), err)
+	r.endBuildQuery(ctx, operation, summarize(answer), err)
 	return answer
 }
 
 // endBuildQuery omits a query without a stream.
-func (r buildReader) endBuildQuery(operation *checker.Operation, query checker.BuildQuery, err error) {
+func (r buildReader) endBuildQuery(ctx context.Context, operation *checker.Operation, query checker.BuildQuery, err error) {
 	if origin, _ := api.SplitStream(query.Stream); origin != "" {
 		operation.BuildQuery = &query
-		r.endOperation(operation, origin, err)
+		r.endOperation(ctx, operation, origin, err)
 	}
 }
 
@@ -110,6 +110,6 @@ func (r buildReader) readOutput(ctx context.Context, name string) {
 	output, err := r.local.nodeClients[r.nodeIndex].GetOutput(ctx, api.PartitionRequest{Partition: name})
 	if api.CodeOf(err) != api.CodeNotFound {
 		runID := strings.TrimSuffix(string(output.Data), "\n")
-		r.endBuildQuery(operation, checker.BuildQuery{Stream: model.PartitionStream(name), State: string(api.PartitionBuilt), RunID: runID}, err)
+		r.endBuildQuery(ctx, operation, checker.BuildQuery{Stream: model.PartitionStream(name), State: string(api.PartitionBuilt), RunID: runID}, err)
 	}
 }

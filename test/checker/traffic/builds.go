@@ -79,7 +79,7 @@ func (s *Session) sendBuildRequest(ctx context.Context, random *rand.Rand, local
 		operation := s.beginOperation(local, retryingClientName)
 		operation.WantID = s.formatWantID(local.wantCount.Add(1))
 		_, err := local.client.CreateWant(ctx, api.CreateWantRequest{ID: operation.WantID, Partition: partition})
-		s.endOperation(operation, local.Name, err)
+		s.endOperation(ctx, operation, local.Name, err)
 	}
 }
 

@@ -109,7 +109,7 @@ func (s *Session) listStreams(ctx context.Context, random *rand.Rand, local *rea
 	operation := s.beginCall(local, target)
 	list, err := target.ListStreams(ctx, request)
 	operation.Listing = &checker.Listing{Prefix: request.Prefix, After: request.After, Limit: request.Limit, Stale: request.Stale, StreamList: list}
-	s.endOperation(operation, origin.Name, err)
+	s.endOperation(ctx, operation, origin.Name, err)
 }
 
 // chooseTimeBound returns no bound, or one at or near the commit time of an event.
@@ -165,7 +165,7 @@ func (s *Session) readPage(ctx context.Context, random *rand.Rand, local *realm,
 	if len(page.Events) > 0 {
 		local.recentCommitTime.Store(ChooseItem(random, page.Events...).Time)
 	}
-	s.endReplay(operation, replay, page, err)
+	s.endReplay(ctx, operation, replay, page, err)
 }
 
 // buildEventPage returns the page that events imply, for a client that reads until the limit or the end.

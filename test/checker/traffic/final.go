@@ -153,7 +153,7 @@ func (s *Session) recordFinalReplays(ctx context.Context, local *realm) error {
 				if err != nil {
 					return fmt.Errorf("replay on node %s after cursor %d: %w", nodeName, replay.After, err)
 				}
-				s.endReplay(first, replay, page, nil)
+				s.endReplay(ctx, first, replay, page, nil)
 				replay.After = page.Cursor
 			}
 			return nil

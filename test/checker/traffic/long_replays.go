@@ -105,7 +105,7 @@ func (s *Session) replayToHead(ctx context.Context, random *rand.Rand, local *re
 		if eventCount >= longReplayEvents {
 			operation.Client, wasLong = "long_"+target.name, wasLong || err == nil
 		}
-		s.endReplay(operation, replay, page, err)
+		s.endReplay(ctx, operation, replay, page, err)
 		replay.After, eventCount = page.Cursor, eventCount+len(page.Events)
 		_ = notify.Sleep(ctx, time.Duration(random.Int64N(int64(maxPageDelay))))
 	}

@@ -57,7 +57,7 @@ func (s *Session) sendAppend(ctx context.Context, random *rand.Rand, local, owne
 	operation := s.beginCall(local, target)
 	results, err := target.Append(ctx, cloneAppends(appends, checker.EncodeMetadata(operation.ID))...)
 	operation.Group, operation.Append, record.Results = group.name, record, results
-	s.endOperation(operation, owner.Name, err)
+	s.endOperation(ctx, operation, owner.Name, err)
 
 	for _, result := range results {
 		group.observeVersion(result.Stream, result.LastVersion)
@@ -90,7 +90,7 @@ func (s *Session) readStream(ctx context.Context, random *rand.Rand, local *real
 	}
 	read.LastVersion, read.Sealed, read.Spans = page.LastVersion, page.Sealed, checker.AppendSpans(nil, page.Events...)
 	operation.Group, operation.Read = group.name, read
-	s.endOperation(operation, origin.Name, err)
+	s.endOperation(ctx, operation, origin.Name, err)
 }
 
 // subscribeToStream records a short subscription as a stale read of the events that it delivered.
@@ -106,7 +106,7 @@ func (s *Session) subscribeToStream(ctx context.Context, random *rand.Rand, loca
 		read.LastVersion, read.Sealed, read.Spans = event.Version, event.Seal, checker.AppendSpans(read.Spans, event)
 	})
 	operation.Group, operation.Read = group.name, read
-	s.endOperation(operation, origin.Name, err)
+	s.endOperation(ctx, operation, origin.Name, err)
 }
 
 // generateReplay returns a replay of the merged order or, perhaps filtered, of one origin.
@@ -141,16 +141,16 @@ func (s *Session) readEvents(ctx context.Context, random *rand.Rand, local *real
 	request.Limit = 1 + random.IntN(200)
 	operation := s.beginCall(local, target)
 	page, err := target.ReadEvents(ctx, request)
-	s.endReplay(operation, replay, page, err)
+	s.endReplay(ctx, operation, replay, page, err)
 }
 
-func (s *Session) endReplay(operation *checker.Operation, replay checker.Replay, page api.EventPage, err error) {
+func (s *Session) endReplay(ctx context.Context, operation *checker.Operation, replay checker.Replay, page api.EventPage, err error) {
 	if replay.Backward {
 		slices.Reverse(page.Events)
 	}
 	replay.Cursor, replay.End, replay.Spans = page.Cursor, page.End, checker.AppendSpans(nil, page.Events...)
 	operation.Replay = &replay
-	s.endOperation(operation, replay.Origin, err)
+	s.endOperation(ctx, operation, replay.Origin, err)
 }
 
 // readStatus records the confirmed positions. It also learns where the logs of local end, so that replays can start near their heads.
@@ -170,7 +170,7 @@ func (s *Session) readStatus(ctx context.Context, random *rand.Rand, local *real
 		if remote := s.realmsByName[link.Realm]; remote != nil && link.ConfirmedPosition > 0 {
 			operation := s.beginOperation(remote, "status "+status.Node)
 			operation.ConfirmedPosition = link.ConfirmedPosition
-			s.endOperation(operation, local.Name, nil)
+			s.endOperation(ctx, operation, local.Name, nil)
 		}
 	}
 }

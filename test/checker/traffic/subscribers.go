@@ -45,7 +45,7 @@ func (s *Session) subscribeOnce(ctx context.Context, random *rand.Rand, local *r
 	target := chooseEndpoint(random)
 	operation, page := s.beginCall(local, target), api.EventPage{Cursor: replay.After}
 	recordPage := func(err error) {
-		s.endReplay(operation, replay, page, err)
+		s.endReplay(ctx, operation, replay, page, err)
 		operation, replay.After, page.Events = s.beginCall(local, target), page.Cursor, nil
 	}
 	err := receiveEvents(ctx, target.SubscribeEvents(ctx, buildReplayRequest(replay)), func(event api.Event) {

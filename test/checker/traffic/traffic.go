@@ -26,6 +26,8 @@ const (
 	maxConcurrentCalls = 1024
 	// maxConcurrentRealms bounds the realms that are prepared or read at once.
 	maxConcurrentRealms = 24
+	// deadlineMargin allows for a node or a connection that notices the deadline of a call before its context does.
+	deadlineMargin = 50 * time.Millisecond
 )
 
 // Config describes a run.
@@ -35,9 +37,9 @@ type Config struct {
 	HTTPAddresses []string
 	// Links is the topology, if the caller records link faults.
 	Links []checker.Link
-	// Exports and HasRetention are as in checker.Manifest.
-	Exports      map[string][]string
-	HasRetention bool
+	// Exports, HasRetention and HasAllFaults are as in checker.Manifest.
+	Exports                    map[string][]string
+	HasRetention, HasAllFaults bool
 	// Directory receives the history.
 	Directory string
 	// Scope is the path element after the realm in all names. Empty selects a new one.
@@ -99,7 +101,7 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 	}
 	s.manifest = checker.Manifest{
 		Scope: cmp.Or(config.Scope, "check-"+strconv.FormatInt(time.Now().UnixMicro(), 36)), Links: config.Links, Exports: config.Exports, HasRetention: config.HasRetention,
-		HTTPAddresses: config.HTTPAddresses, GrantedPrefixes: config.Extended.GrantedPrefixes,
+		HTTPAddresses: config.HTTPAddresses, GrantedPrefixes: config.Extended.GrantedPrefixes, HasAllFaults: config.HasAllFaults,
 	}
 	if s.history, err = checker.NewWriter(config.Directory); err != nil {
 		return nil, err
@@ -208,10 +210,12 @@ func (s *Session) beginCall(local *realm, target endpoint) *checker.Operation {
 }
 
 // endOperation records a call on the log of origin or, if origin is empty, on the merged order.
-func (s *Session) endOperation(operation *checker.Operation, origin string, err error) {
+func (s *Session) endOperation(ctx context.Context, operation *checker.Operation, origin string, err error) {
 	operation.Return = s.Elapsed()
 	if err != nil {
+		deadline, hasDeadline := ctx.Deadline()
 		operation.Error = api.AsError(err, api.CodeInternal)
+		operation.IsAbandoned = ctx.Err() != nil || hasDeadline && time.Until(deadline) < deadlineMargin
 	}
 	switch {
 	case origin != "":
