@@ -16,6 +16,7 @@ const childTestVariable = "REALMLOG_TEST_CHILD"
 
 // runInChildProcess calls run in a process that runs only the top-level test t. The clients of
 // other plans would otherwise share its Go scheduler and garbage collector, and add to its response times.
+// The child has the same binary, environment and fleet slots, and runs while the other parallel tests do.
 func runInChildProcess(t *testing.T, run func()) {
 	if os.Getenv(childTestVariable) == t.Name() {
 		run()

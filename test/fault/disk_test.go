@@ -21,19 +21,36 @@ type diskFault struct {
 	prepare func(ctx context.Context, target faultTarget) (damage func() error, err error)
 }
 
-// detectableDiskFaults are those that a node recognizes without a peer.
-var detectableDiskFaults = []diskFault{
-	{"empty disk", prepareWipe},
-	{"damaged last WAL record", prepareTailDamage},
-	newRollbackFault("old copy of the disk", replaceDirectory),
-	newRollbackFault("old files copied over the current ones", harness.OverwriteDirectory),
-	newRollbackFault("old files and their times copied over the current ones", harness.OverwriteDirectoryWithTimes),
-	newFileFault("bit flips", harness.FlipBits),
-	newFileFault("truncated files", harness.TruncateFile),
-	newFileFault("deleted files", harness.DeleteFile),
+var (
+	emptyDisk         = diskFault{"empty disk", prepareWipe}
+	damagedLastRecord = diskFault{"damaged last WAL record", prepareTailDamage}
+	oldDiskCopy       = newRollbackFault("old copy of the disk", replaceDirectory)
+	oldFiles          = newRollbackFault("old files copied over the current ones", harness.OverwriteDirectory)
+	oldFilesWithTimes = newRollbackFault("old files and their times copied over the current ones", harness.OverwriteDirectoryWithTimes)
+	deviceRollback    = newRollbackFault("rollback of the block device", harness.RollBackWithoutTrace)
+	flippedBits       = newFileFault("bit flips", harness.FlipBits)
+	truncatedFiles    = newFileFault("truncated files", harness.TruncateFile)
+	deletedFiles      = newFileFault("deleted files", harness.DeleteFile)
+)
+
+// diskFaultSet has the choices of classDisk. Any change of a set changes the plan of each seed, so a new fault needs a new set.
+type diskFaultSet struct {
+	all []diskFault
+	// detectable are the faults of killLastCopy. A node must recognize them without a peer.
+	detectable []diskFault
+	// mayDamageOneDisk lets half of the calls of killLastCopy damage one disk instead of a minority, and keep down one more node.
+	mayDamageOneDisk bool
 }
 
-var diskFaults = append([]diskFault{newRollbackFault("rollback of the block device", harness.RollBackWithoutTrace)}, detectableDiskFaults...)
+var basicDiskFaults = diskFaultSet{
+	all:        []diskFault{oldFiles, flippedBits, truncatedFiles, deletedFiles, emptyDisk, oldDiskCopy},
+	detectable: []diskFault{emptyDisk, oldDiskCopy},
+}
+
+// detectableDiskFaults are those that a node recognizes without a peer.
+var detectableDiskFaults = []diskFault{emptyDisk, damagedLastRecord, oldDiskCopy, oldFiles, oldFilesWithTimes, flippedBits, truncatedFiles, deletedFiles}
+
+var extendedDiskFaults = diskFaultSet{all: append([]diskFault{deviceRollback}, detectableDiskFaults...), detectable: detectableDiskFaults, mayDamageOneDisk: true}
 
 func (f diskFault) injectAndRestart(ctx context.Context, target faultTarget) (func() error, error) {
 	damage, err := f.prepare(ctx, target)

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	soakPlan   = plan{Workload: traffic.DefaultWorkload, hasGroupsAndPositions: true}
+	soakPlan   = plan{Workload: traffic.DefaultWorkload, diskFaults: extendedDiskFaults, hasGroupsAndPositions: true}
 	soakFaults = flag.String("faults", strings.Join(faultClasses, ","), "comma-separated classes of faults; empty injects none")
 )
 
@@ -62,7 +62,7 @@ func newShortPlan(seed uint64, shape harness.Shape, classes ...string) plan {
 	workload := traffic.DefaultWorkload
 	workload.Seed, workload.OperationsPerSecond, workload.BuildRequestsPerSecond = seed, 150/float64(shape.Sites+1), 3
 	return plan{
-		Workload: workload, Shape: shape, faultClasses: classes,
+		Workload: workload, Shape: shape, faultClasses: classes, diskFaults: extendedDiskFaults,
 		duration: 20 * time.Second, faultInterval: time.Second, linkOutage: 6 * time.Second, settleTimeout: harness.Timeout,
 	}
 }
@@ -88,7 +88,20 @@ func TestPromisesHoldUnderPeerPartitions(t *testing.T) {
 
 func TestPromisesHoldUnderDiskFaults(t *testing.T) {
 	t.Parallel()
-	requireCoverage(t, newShortPlan(3, harness.Shape{Sites: 1, Nodes: 3, HQNodes: 5}, classDisk, classOutage), "remote_read/ok")
+	for name, faults := range map[string]diskFaultSet{
+		"basic":                basicDiskFaults,
+		"extended":             extendedDiskFaults,
+		"damaged last record":  {all: []diskFault{damagedLastRecord}, detectable: []diskFault{damagedLastRecord}},
+		"old files with times": {all: []diskFault{oldFilesWithTimes}, detectable: []diskFault{oldFilesWithTimes}},
+		"device rollback":      {all: []diskFault{deviceRollback}, detectable: detectableDiskFaults},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newShortPlan(3, harness.Shape{Sites: 1, Nodes: 3, HQNodes: 5}, classDisk, classOutage)
+			p.diskFaults = faults
+			requireCoverage(t, p, "remote_read/ok")
+		})
+	}
 }
 
 func TestPromisesHoldUnderWorkerFaults(t *testing.T) {
@@ -119,10 +132,15 @@ func newExtendedPlan(seed uint64, shape harness.Shape, classes ...string) plan {
 }
 
 func TestPromisesHoldThroughEveryInterfaceWithTLS(t *testing.T) {
-	p := newExtendedPlan(6, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3}, classKill, classDisk, classLink)
-	requireCoverage(t, p, "unary:append", "cli:append", "cli:read", "kurrentdb:append", "kurrentdb:read",
-		"arrow:merged_replay", "arrow:replay", "restricted_arrow:merged_replay", "restricted_arrow:replay",
-		"listing/ok", "backward_replay/ok", "append/permission_denied")
+	for name, faults := range map[string]diskFaultSet{"basic": basicDiskFaults, "extended": extendedDiskFaults} {
+		t.Run(name, func(t *testing.T) {
+			p := newExtendedPlan(6, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 3}, classKill, classDisk, classLink)
+			p.diskFaults = faults
+			requireCoverage(t, p, "unary:append", "cli:append", "cli:read", "kurrentdb:append", "kurrentdb:read",
+				"arrow:merged_replay", "arrow:replay", "restricted_arrow:merged_replay", "restricted_arrow:replay",
+				"listing/ok", "backward_replay/ok", "append/permission_denied")
+		})
+	}
 }
 
 func TestBuildQueriesAgreeWithTheLogUnderFaults(t *testing.T) {

@@ -26,7 +26,7 @@ type nodeFault struct {
 	inject      injectFunc
 }
 
-func listNodeFaults() []nodeFault {
+func listNodeFaults(diskFaults []diskFault) []nodeFault {
 	faults := []nodeFault{
 		{classKill, "kill", injectKill},
 		{classKill, "kill and restart at once", injectRestart},

@@ -26,7 +26,7 @@ func (r realmInjector) killMajority(ctx context.Context, random *rand.Rand) erro
 	if r.hasClass(classDisk) {
 		damaged = nodes[:random.IntN(r.minoritySize()+1)]
 	}
-	damageSteps, repairs, err := r.prepareDamage(ctx, random, damaged, diskFaults)
+	damageSteps, repairs, err := r.prepareDamage(ctx, random, damaged, r.diskFaults.all)
 	if err != nil {
 		return err
 	}
@@ -43,16 +43,19 @@ func (r realmInjector) killMajority(ctx context.Context, random *rand.Rand) erro
 	return errors.Join(err, runConcurrently(repairs))
 }
 
-// killLastCopy lets a minority lag, damages the disks of up to as many nodes, and keeps down the others, which alone have the latest events.
+// killLastCopy lets a minority lag, damages the disks of another, and keeps down the others, which alone have the latest events.
 func (r realmInjector) killLastCopy(ctx context.Context, random *rand.Rand) error {
 	nodes, size := shuffleItems(random, r.realm.Nodes), r.minoritySize()
-	damagedEnd := size + traffic.ChooseItem(random, min(1, size), size)
+	damagedEnd := 2 * size
+	if r.diskFaults.mayDamageOneDisk {
+		damagedEnd = size + traffic.ChooseItem(random, min(1, size), size)
+	}
 	lagging, damaged, intact := nodes[:size], nodes[size:damagedEnd], nodes[damagedEnd:]
 	defer r.beginFault(checker.Fault{Realm: r.realm.Name}, "realm %s: kill %d nodes, so that they lag", r.realm.Name, size)()
 	if err := killNodes(lagging...); err != nil {
 		return err
 	}
-	damageSteps, repairs, err := r.prepareDamage(ctx, random, damaged, detectableDiskFaults)
+	damageSteps, repairs, err := r.prepareDamage(ctx, random, damaged, r.diskFaults.detectable)
 	if err := errors.Join(err, r.holdFault(ctx, random)); err != nil {
 		return err
 	}

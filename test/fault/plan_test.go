@@ -55,6 +55,7 @@ type plan struct {
 	traffic.Workload
 	harness.Shape
 	faultClasses      []string
+	diskFaults        diskFaultSet
 	hasRandomTopology bool
 	// exportsHalf restricts the exports of headquarters. It requires a fleet without workers.
 	exportsHalf bool

@@ -98,7 +98,7 @@ func (r realmInjector) holdFault(ctx context.Context, random *rand.Rand) error {
 }
 
 func (r realmInjector) failMinority(ctx context.Context, random *rand.Rand) error {
-	faults := slices.DeleteFunc(listNodeFaults(), func(fault nodeFault) bool { return !r.hasClass(fault.class) })
+	faults := slices.DeleteFunc(listNodeFaults(r.diskFaults.all), func(fault nodeFault) bool { return !r.hasClass(fault.class) })
 	if len(faults) == 0 || r.minoritySize() == 0 {
 		return nil
 	}

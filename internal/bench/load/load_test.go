@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -100,15 +101,23 @@ func TestFillAppendsTheRequestedEventsToEveryStream(t *testing.T) {
 }
 
 func TestSeedDeterminesTheEventsOfAFill(t *testing.T) {
-	listEventIDs := func(seed uint64) (ids []string) {
-		driver, _ := fillMemoryDriver(t, load.Workload{Seed: seed, StreamCount: 20, Skew: 1.1, IDs: load.IDsUUIDv4})
-		for _, event := range driver.events {
-			ids = append(ids, event.Stream+event.ID)
-		}
-		return ids
+	for name, workload := range map[string]load.Workload{"default IDs": {}, "UUIDv4": {IDs: load.IDsUUIDv4}, "uniform payload": {Payload: load.PayloadUniform}} {
+		t.Run(name, func(t *testing.T) {
+			// A UUIDv7 includes the time, which does not advance in the bubble.
+			synctest.Test(t, func(t *testing.T) {
+				listEventIDs := func(seed uint64) (ids []string) {
+					workload.Seed, workload.StreamCount, workload.Skew = seed, 20, 1.1
+					driver, _ := fillMemoryDriver(t, workload)
+					for _, event := range driver.events {
+						ids = append(ids, event.Stream+event.ID)
+					}
+					return ids
+				}
+				require.ElementsMatch(t, listEventIDs(1), listEventIDs(1))
+				require.NotContains(t, listEventIDs(1), listEventIDs(2)[0])
+			})
+		})
 	}
-	require.ElementsMatch(t, listEventIDs(1), listEventIDs(1))
-	require.NotContains(t, listEventIDs(1), listEventIDs(2)[0])
 }
 
 func TestEveryKindOfReadDetectsAWrongAnswer(t *testing.T) {
