@@ -38,23 +38,26 @@ lint:
 	for architecture in $(DIST_ARCHITECTURES); do CGO_ENABLED=0 GOARCH=$$architecture go vet ./cmd/... ./client/... && CGO_ENABLED=0 GOARCH=$$architecture go build -o /dev/null ./cmd/realmlog || exit 1; done
 	for module in . $(NESTED_MODULES); do (cd $$module && go vet ./... && $(GOLANGCI_LINT) run ./...) || exit 1; done
 
-# Builds the previous release from the git history. The tests of upgrades are skipped without it.
+# Builds the previous release, and the commit that froze format version 2, from the git history.
+# The tests of upgrades are skipped without them.
 PREVIOUS_RELEASE := eaad2ed4857e4b7fb5436710d9cc1d5d7a39520d
+FORMAT_2_COMMIT := 8bd1efe9c997f08ad1e2c518342e818bb77fe69b
 .PHONY: build-release
-build-release: .tools/release/$(PREVIOUS_RELEASE)/realmlog
+build-release: .tools/release/$(PREVIOUS_RELEASE)/realmlog .tools/release/$(FORMAT_2_COMMIT)/realmlog
 	ln -sf $(PREVIOUS_RELEASE)/realmlog .tools/release/realmlog
-.tools/release/$(PREVIOUS_RELEASE)/realmlog:
+	ln -sf $(FORMAT_2_COMMIT)/realmlog .tools/release/realmlog-format2
+.tools/release/%/realmlog:
 	mkdir -p $(@D)/source
-	git archive --output $(@D)/source/source.tar $(PREVIOUS_RELEASE)
+	git archive --output $(@D)/source/source.tar $*
 	tar -C $(@D)/source -xf $(@D)/source/source.tar
 	CGO_ENABLED=0 go build -C $(@D)/source -trimpath -buildvcs=false -o ../realmlog ./cmd/realmlog
 	rm -r $(@D)/source
 
-# A shallow checkout has no previous release, which is reported but is no failure.
+# A shallow checkout lacks those commits, which is reported but is no failure.
 .PHONY: build-release-if-available
 build-release-if-available:
-	@if git cat-file -e '$(PREVIOUS_RELEASE)^{commit}' 2>/dev/null; then $(MAKE) build-release; else \
-		echo 'WARNING: UPGRADES ARE NOT TESTED. This checkout lacks commit $(PREVIOUS_RELEASE); fetch its full history.' >&2; fi
+	@if git cat-file -e '$(PREVIOUS_RELEASE)^{commit}' 2>/dev/null && git cat-file -e '$(FORMAT_2_COMMIT)^{commit}' 2>/dev/null; then $(MAKE) build-release; else \
+		echo 'WARNING: UPGRADES ARE NOT TESTED. This checkout lacks commit $(PREVIOUS_RELEASE) or $(FORMAT_2_COMMIT); fetch its full history.' >&2; fi
 
 # Compares realmlog with NATS JetStream and etcd. PEERS_FLAGS=--help lists the flags.
 .PHONY: bench-peers build-peers
@@ -73,6 +76,12 @@ SOAK_FLAGS ?= -count 5 -duration 2m
 soak: soak-fault
 soak-fault:
 	go test ./test/fault -run TestSoak -v -timeout 0 -failfast $(SOAK_FLAGS)
+
+# Holds each lasting fault for each role of a node, at a site and at headquarters. `make test` runs a selection.
+# The full disks need a mount namespace. LASTING_FAULTS=no_space/leader selects cases.
+.PHONY: test-lasting-faults
+test-lasting-faults:
+	unshare -rm go test ./test/fault -run 'LastingFaults/$(LASTING_FAULTS)' -v -count 1 -timeout 0 $(TEST_FLAGS) -all-lasting-faults
 
 # Checks every promise with TLS, through every interface and under every class of faults.
 # The classes duplicate and restore need fleets of their own, without TLS.

@@ -29,6 +29,15 @@ func TestPromisesHoldWhileAFleetOfTheReleaseIsUpgraded(t *testing.T) {
 	}
 }
 
+// The plan uses what the release lacks: an archive, retention, placed mirrors and consumer groups. site-02 is not upgraded.
+func TestPromisesHoldWhileAFleetOfFormat2IsUpgraded(t *testing.T) {
+	t.Parallel()
+	p := newShortPlan(14, harness.Shape{Sites: 2, Nodes: 3, HQNodes: 5, Workers: 2}, classKill, classLink)
+	p.previousExecutable, p.upgradedRealms = harness.FindFormat2Binary(t), "hq,site-01"
+	p.hasRetention, p.placesMirrors, p.GroupMembers, p.BatchEvents, p.linkOutage = true, true, 3, 256, p.linkOutage/2
+	requireCoverage(t, p, "remote_append/ok", "remote_read/ok", "want/ok", "run/RunSucceeded", "client:group_page")
+}
+
 func (p plan) upgradesRealm(name string) bool {
 	return p.previousExecutable != "" && (p.upgradedRealms == "" || slices.Contains(strings.Split(p.upgradedRealms, ","), name))
 }

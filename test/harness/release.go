@@ -19,16 +19,28 @@ const ReleaseFormat = format.V1
 // or else the result of `make build-release`. Without either it skips the test.
 func ReleaseBinary(t testing.TB) string {
 	t.Helper()
-	moduleDirectory, err := findModuleDirectory()
-	require.NoError(t, err)
 	binary := os.Getenv("REALMLOG_RELEASE_BINARY")
 	if binary == "" {
-		binary = filepath.Join(moduleDirectory, ".tools", "release", "realmlog")
-		if _, err := os.Stat(binary); err != nil {
-			t.Skipf("requires `make build-release`: %v", err)
-		}
+		binary = findEarlierBinary(t, "realmlog")
 	}
 	return WrapReleaseBinary(t, binary)
+}
+
+// FindFormat2Binary returns the binary of the commit that froze format version 2. Without `make build-release` it skips the test.
+func FindFormat2Binary(t testing.TB) string {
+	t.Helper()
+	return findEarlierBinary(t, "realmlog-format2")
+}
+
+func findEarlierBinary(t testing.TB, name string) string {
+	t.Helper()
+	moduleDirectory, err := findModuleDirectory()
+	require.NoError(t, err)
+	binary := filepath.Join(moduleDirectory, ".tools", "release", name)
+	if _, err := os.Stat(binary); err != nil {
+		t.Skipf("requires `make build-release`: %v", err)
+	}
+	return binary
 }
 
 // WrapReleaseBinary returns a program that runs binary without the configuration keys that the previous release refuses.
