@@ -104,6 +104,14 @@ func TestPromisesHoldUnderDiskFaults(t *testing.T) {
 	}
 }
 
+// A short plan rarely chooses this episode by itself.
+func TestPromisesHoldWhenOnlyOneStoppedNodeHasTheLatestEvents(t *testing.T) {
+	t.Parallel()
+	p := newShortPlan(15, harness.Shape{HQNodes: 5}, classDisk, classOutage)
+	p.killsOnlyLastCopies, p.diskFaults.mayDamageOneDisk = true, false
+	requireCoverage(t, p)
+}
+
 func TestPromisesHoldUnderWorkerFaults(t *testing.T) {
 	t.Parallel()
 	requireCoverage(t, newShortPlan(4, harness.Shape{HQNodes: 3, Workers: 3}, classWorker, classKill), "want/ok", "run/RunSucceeded", "run/RunFailed", "job_processes")

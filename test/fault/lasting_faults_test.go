@@ -23,16 +23,22 @@ type lastingFault struct {
 	leaderRecoveryTimeout time.Duration
 	// needsSmallDisks selects mountSmallDisks.
 	needsSmallDisks bool
-	// needsNewFiles fills a segment of each log after the injection, because the fault affects only the creation of files.
-	needsNewFiles bool
+	// bytesBefore and bytesDuring are appended to each realm before and after the injection, so that the nodes need new files.
+	bytesBefore, bytesDuring int
+	// expectedLogPattern, if set, must match the log of a faulty node. It shows that the fault had an effect.
+	expectedLogPattern string
 }
+
+const noSpacePattern = `\.seg: no space left on device|the WAL disk is full`
 
 var lastingFaults = []lastingFault{
 	// "Elections proceed without it, after up to 25 s if it has the longest log."
 	{name: "restart_loop", inject: injectRestartLoop, leaderRecoveryTimeout: 25 * time.Second},
 	{name: "stalled_disk", inject: newSyncDelayFault(20_000)},
 	{name: "no_space", inject: exhaustBlocks, needsSmallDisks: true},
-	{name: "no_inodes", inject: exhaustInodes, needsSmallDisks: true, needsNewFiles: true},
+	{name: "no_inodes", inject: exhaustInodes, needsSmallDisks: true, bytesDuring: 2 << 20, expectedLogPattern: noSpacePattern},
+	// A segment of a log has 16 MiB.
+	{name: "no_inodes_at_segment_end", inject: exhaustInodes, needsSmallDisks: true, bytesBefore: 15 << 20, bytesDuring: 2 << 20, expectedLogPattern: noSpacePattern},
 	{name: "outbound_partition", listBlockedPairs: func(faulty, other string, _ int) []fleet.NodePair { return []fleet.NodePair{{faulty, other}} }},
 	{name: "inbound_partition", listBlockedPairs: func(faulty, other string, _ int) []fleet.NodePair { return []fleet.NodePair{{other, faulty}} }},
 	// "Leadership moves there after about 16 s", which is itself an interruption.

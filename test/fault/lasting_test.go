@@ -5,6 +5,8 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -39,7 +42,9 @@ var faultyRoleSets = []struct {
 
 // defaultLastingCases run without -all-lasting-faults.
 var defaultLastingCases = []string{
-	"stalled_disk/leader/hq",
+	"restart_loop/link_node_and_follower/site-01",
+	"stalled_disk/leader_and_link_node/hq",
+	"outbound_partition/leader/site-01",
 	"lost_large_messages/follower/hq",
 }
 
@@ -74,6 +79,8 @@ func runLastingFault(t *testing.T, fault lastingFault, nodeIndexes []int, faulty
 		}
 	}
 	probes := newProbeSet(local, faultyRealm, linkedRealm, healthy)
+	sendBulk := newBulkSender(t, probes, local, healthy[0], local.Realm(linkedRealm).Nodes[0])
+	require.NoError(t, sendBulk(fault.bytesBefore))
 	for _, p := range probes.probes {
 		harness.WaitUntil(t, p.send)
 	}
@@ -82,12 +89,13 @@ func runLastingFault(t *testing.T, fault lastingFault, nodeIndexes []int, faulty
 	require.NoError(t, err)
 	t.Logf("%s the fault has started", time.Now().UTC().Format("15:04:05.000"))
 	var fills errgroup.Group
-	if fault.needsNewFiles {
-		fills.Go(newSegmentFiller(t, probes, local, healthy[0]))
-		fills.Go(newSegmentFiller(t, probes, local, local.Realm(linkedRealm).Nodes[0]))
-	}
+	fills.Go(func() error { return sendBulk(fault.bytesDuring) })
 	probes.runProbes(t.Context(), lastingFaultDuration)
 	assert.NoError(t, errors.Join(runConcurrently(undoSteps), fills.Wait(), local.CheckCrashes()))
+	assert.True(t, slices.ContainsFunc(faulty, func(node *fleet.Node) bool {
+		log, err := os.ReadFile(node.LogPath)
+		return err == nil && regexp.MustCompile(fault.expectedLogPattern).Match(log)
+	}), "no log of a faulty node matches %q", fault.expectedLogPattern)
 
 	recoveryTimeout := defaultRecoveryTimeout
 	if slices.Contains(nodeIndexes, 0) {
@@ -155,17 +163,22 @@ func listNodesByRole(t *testing.T, local *harness.Fleet, realm, linkedRealm stri
 	return nodes
 }
 
-// newSegmentFiller returns a function that appends more than the 16 MiB of a segment through node.
-func newSegmentFiller(t *testing.T, probes *probeSet, local *harness.Fleet, node *fleet.Node) func() error {
-	const eventCount, eventBytes = 68, 256 << 10
-	writer := local.NewNodeClient(node.Name)
-	return func() error {
+// newBulkSender returns a function that appends byteCount bytes through each of nodes, to the node's own realm.
+func newBulkSender(t *testing.T, probes *probeSet, local *harness.Fleet, nodes ...*fleet.Node) func(byteCount int) error {
+	const eventBytes = 256 << 10
+	writers := map[string]*client.Client{}
+	for _, node := range nodes {
+		writers[node.Realm] = local.NewNodeClient(node.Name)
+	}
+	return func(byteCount int) error {
 		return callWithTimeout(t.Context(), harness.Timeout, func(ctx context.Context) (err error) {
-			for index := 0; index < eventCount && err == nil; index++ {
-				err = fleet.Poll(ctx, func() error {
-					_, err := probes.appendRandomEvent(ctx, writer, node.Realm, eventBytes)
-					return err
-				})
+			for range byteCount / eventBytes {
+				for realm, writer := range writers {
+					err = errors.Join(err, fleet.Poll(ctx, func() error {
+						_, err := probes.appendRandomEvent(ctx, writer, realm, eventBytes)
+						return err
+					}))
+				}
 			}
 			return err
 		})

@@ -57,6 +57,8 @@ type plan struct {
 	faultClasses      []string
 	diskFaults        diskFaultSet
 	hasRandomTopology bool
+	// killsOnlyLastCopies makes killLastCopy the only episode of node faults.
+	killsOnlyLastCopies bool
 	// exportsHalf restricts the exports of headquarters. It requires a fleet without workers.
 	exportsHalf bool
 	// placesMirrors keeps every mirror of headquarters on three nodes, however short it is.

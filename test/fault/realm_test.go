@@ -42,6 +42,9 @@ func (r realmInjector) injectNodeFaults(ctx context.Context, random *rand.Rand) 
 	if r.hasClass(classStall) {
 		episodes = append(episodes, slices.Repeat([]faultSource{r.stallAllDisks}, 5)...)
 	}
+	if r.killsOnlyLastCopies {
+		episodes = []faultSource{r.killLastCopy}
+	}
 	if err := traffic.ChooseItem(random, episodes...)(ctx, random); err != nil {
 		return err
 	}
