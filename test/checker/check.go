@@ -54,7 +54,7 @@ func Check(directory string, limits Limits) (*Report, error) {
 		return nil, fmt.Errorf("the manifest in %s names no realm", directory)
 	}
 	c := &historyCheck{
-		Report:    &Report{Violations: map[Promise][]string{}, Counts: map[string]int{"faults": len(manifest.Faults)}},
+		Report:    &Report{Violations: map[Promise][]string{}, Counts: map[string]int{"faults": len(manifest.Faults), "cpu_shortages": len(manifest.CPUShortages)}},
 		directory: directory, manifest: manifest, limits: limits, topology: newTopology(manifest), exported: newExportedPrefixes(manifest), logs: map[string]*realmLog{},
 	}
 	for _, realm := range manifest.Realms {

@@ -29,6 +29,8 @@ type Manifest struct {
 	Faults []Fault `json:"faults"`
 	// HasAllFaults is true if the run had no other faults than Faults.
 	HasAllFaults bool `json:"has_all_faults,omitzero"`
+	// CPUShortages has, with HasAllFaults, the times at which threads may have waited for a core.
+	CPUShortages []time.Duration `json:"cpu_shortages,omitzero"`
 	// GrantedPrefixes select the streams that the user of a restricted Operation may read and append to.
 	GrantedPrefixes []string `json:"granted_prefixes,omitzero"`
 	// Exports has, by origin, the only prefixes that other realms receive. They do not change, and the run has no builds.

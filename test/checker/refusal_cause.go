@@ -19,6 +19,7 @@ func (f Fault) mayFailNode(realm, node string) bool {
 
 // checkRefusalCause requires a fault for each refusal with one of faultCodes, during the call or within MaxRecovery before it.
 // An append, read or listing of the receiving realm's own streams needs a fault of that realm's nodes.
+// A shortage of CPU time counts as a fault of all nodes, because it can cause an election or a timeout.
 func (h *historyCheck) checkRefusalCause(operation *Operation, isRemote bool) {
 	if !h.manifest.HasAllFaults {
 		return
@@ -37,7 +38,9 @@ func (h *historyCheck) checkRefusalCause(operation *Operation, isRemote bool) {
 	if !operation.isRefused() || !slices.Contains(faultCodes, operation.Error.Code) {
 		return
 	}
-	switch code := operation.Error.Code; code {
+	start := operation.Call - h.limits.MaxRecovery
+	hasCause = hasCause || slices.ContainsFunc(h.manifest.CPUShortages, func(sample time.Duration) bool { return start <= sample && sample <= operation.Return })
+	switch operation.Error.Code {
 	case api.CodeDiskFull:
 		hasCause = hasFullDisk
 	case api.CodeOwnerUnreachable:

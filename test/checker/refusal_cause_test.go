@@ -60,6 +60,17 @@ func TestRefusalNeedsAFaultThatCanCauseIt(t *testing.T) {
 	}
 }
 
+func TestOnlyARecentCPUShortageExplainsARefusal(t *testing.T) {
+	for shortage, isValid := range map[time.Duration]bool{9 * time.Second: false, 10 * time.Second: true, 21 * time.Second: true, 22 * time.Second: false} {
+		h := newTestHistory()
+		h.manifest.HasAllFaults, h.manifest.CPUShortages = true, []time.Duration{shortage}
+		refused := h.addRefusedAppend(site, api.CodeUnavailable, 21*time.Second)
+		require.Equal(t, isValid, h.checkHistory(t).Err() == nil, "shortage at %v", shortage)
+		refused.Error.Code = api.CodeDiskFull
+		require.Contains(t, h.checkHistory(t).Violations, PromiseRefusalCause)
+	}
+}
+
 func TestLateRefusalIsSkippedOnlyNearAFaultThatCanDelayIt(t *testing.T) {
 	const relay, leaf = "relay", "leaf"
 	for name, c := range map[string]struct {

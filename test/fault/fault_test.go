@@ -176,8 +176,8 @@ func TestAppendsAcrossASilentLinkAreRefusedPromptlyDuringOtherFaults(t *testing.
 	runInChildProcess(t, func() { requireCoverage(t, p, "unroutable_append/owner_unreachable", "fault_free_append") })
 }
 
+// The test is not parallel, because a shortage of CPU time explains a refusal.
 func TestNothingIsRefusedWithoutAFault(t *testing.T) {
-	t.Parallel()
 	p := newShortPlan(13, harness.Shape{Sites: 1, Nodes: 3, HQNodes: 3, Workers: 1})
 	p.duration = 10 * time.Second
 	counts := runPlan(t, p).Counts

@@ -122,7 +122,8 @@ func startLastingFleet(t *testing.T, fault lastingFault, faultyRealm string) *ha
 	if faultyRealm == fleet.HQ {
 		shape.Nodes, shape.HQNodes = shape.HQNodes, shape.Nodes
 	}
-	local := harness.Start(t, harness.Options{Shape: shape, ProxyPeers: true})
+	// With the race detector, the builds of the probes would take several cores per fleet.
+	local := harness.Start(t, harness.Options{Shape: shape, ProxyPeers: true, Executable: harness.BuildUninstrumentedBinary(t)})
 	if fault.needsSmallDisks {
 		mountSmallDisks(t, local)
 	}

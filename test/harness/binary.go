@@ -21,13 +21,25 @@ import (
 	"github.com/kolvana/realmlog/internal/fleet"
 )
 
-var buildBinaryOnce = sync.OnceValues(buildBinary)
+// buildBinaryOnce is keyed by whether the binary has the race detector.
+var buildBinaryOnce = map[bool]func() (string, error){
+	false: sync.OnceValues(func() (string, error) { return buildBinary(false) }),
+	true:  sync.OnceValues(func() (string, error) { return buildBinary(true) }),
+}
 
 // BuildBinary returns the path of a realmlog binary built from the checkout,
 // with the race detector if the test has it. Test packages share the result.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
-	path, err := buildBinaryOnce()
+	path, err := buildBinaryOnce[IsRaceEnabled()]()
+	require.NoError(t, err)
+	return path
+}
+
+// BuildUninstrumentedBinary is BuildBinary without the race detector, for a test of the times that the manual states.
+func BuildUninstrumentedBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildBinaryOnce[false]()
 	require.NoError(t, err)
 	return path
 }
@@ -46,13 +58,13 @@ func findModuleDirectory() (string, error) {
 	return strings.TrimSpace(string(output)), nil
 }
 
-func buildBinary() (string, error) {
+func buildBinary(hasRaceDetector bool) (string, error) {
 	moduleDirectory, err := findModuleDirectory()
 	if err != nil {
 		return "", err
 	}
 	checkoutHash := sha256.Sum256([]byte(moduleDirectory))
-	directory, err := createSharedDirectory(fmt.Sprintf("%x-race-%t", checkoutHash[:6], IsRaceEnabled()))
+	directory, err := createSharedDirectory(fmt.Sprintf("%x-race-%t", checkoutHash[:6], hasRaceDetector))
 	if err != nil {
 		return "", err
 	}
@@ -63,7 +75,7 @@ func buildBinary() (string, error) {
 	defer lock.Close()
 	// The go command leaves an up-to-date output file in place.
 	path := filepath.Join(directory, "realmlog")
-	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-o", path, "./cmd/realmlog")
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector), "-o", path, "./cmd/realmlog")
 	build.Dir = moduleDirectory
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)

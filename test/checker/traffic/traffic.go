@@ -124,6 +124,9 @@ func Start(ctx context.Context, config Config) (*Session, error) {
 		s.startChainLoad(ctx, seeds)
 		return s, nil
 	}
+	if config.HasAllFaults {
+		s.loops.Go(func() { s.recordCPUShortages(ctx) })
+	}
 	for _, local := range s.realms {
 		s.startOpenLoop(ctx, DeriveRandom(seeds), local, local.workload.OperationsPerSecond, s.sendStoreRequest)
 		s.startOpenLoop(ctx, DeriveRandom(seeds), local, local.workload.OperationsPerSecond/20, s.readStatus)
