@@ -37,6 +37,8 @@ type Source struct {
 	// pathTemplate is the explicit or default Partition. It is empty without a TimeField.
 	pathTemplate, timeZone string
 	location               *time.Location
+	// jobPattern is the partition pattern of the job.
+	jobPattern string
 	// scheduledJob is set if pathTemplate is that of its schedule.
 	scheduledJob *Spec
 	// timeVariable is set if the schedule has constants for its unit, as in "%Y-%m-%dT{06..18}". timeTemplate is its format.
@@ -50,7 +52,7 @@ func (v *validator) compileSources(spec *Spec) {
 		v.recordError("sources", fmt.Errorf("there are %d; the limit is %d", len(spec.Job.Sources), maxSourceCount))
 	}
 	for index, definition := range spec.Job.Sources {
-		key, source := fmt.Sprintf("sources.%d.", index), &Source{JobSource: definition, location: time.UTC}
+		key, source := fmt.Sprintf("sources.%d.", index), &Source{JobSource: definition, location: time.UTC, jobPattern: spec.Partition}
 		source.literals, source.variables = partition.SplitTemplate(definition.StreamPrefix)
 		v.recordError(key+"stream_prefix", source.validatePrefix(spec.Pattern))
 		if definition.TimeField != "" && v.err == nil {
@@ -255,7 +257,7 @@ func (s *Source) replaceValues(name string, values map[string]string) string {
 // With a TimeField, it assumes that no event is committed before its own time.
 func (s *Source) NewFilter(realm string, values map[string]string) api.Filter {
 	prefix, _ := partition.Substitute(s.StreamPrefix, values) // Compile has checked the variables.
-	filter := api.Filter{StreamPrefix: realm + "/" + prefix}
+	filter := api.Filter{StreamPrefix: realm + "/" + prefix, Since: s.findPartitionStart(values)}
 	for _, value := range values {
 		for _, layout := range []string{"2006-01", time.DateOnly, "2006-01-02T15"} {
 			start, err := time.ParseInLocation(layout, value[:min(len(value), len(layout))], s.location)

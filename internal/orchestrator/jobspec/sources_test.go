@@ -204,3 +204,24 @@ func TestEventNextToADaylightSavingChangeSelectsThePartitionOfItsPeriod(t *testi
 		}
 	}
 }
+
+func TestFilterOfAPartitionStartsAtItsTimeInEveryFormat(t *testing.T) {
+	for _, test := range []struct{ pattern, template, path, expected string }{
+		{"{hour}", "%Y%m%d%H", "2027010916", "2027-01-09T15:00:00Z"},
+		{"{hour}", "%Y%m%d%H", "2026102502", "2026-10-25T00:00:00Z"},
+		{"{hour}", "%Y%m%dT%H%z", "20270109T16+0100", "2027-01-09T15:00:00Z"},
+		{"{year}/{month}/{day}", "%Y/%m/%d", "2027/01/09", "2027-01-08T23:00:00Z"},
+		{"{meter}/{day}", "{north,south}/%d.%m.%Y", "east/09.01.2027", "2027-01-08T23:00:00Z"},
+		{"{hour}", "%Y%m%d{06..18}", "2027010921", "2027-01-08T23:00:00Z"},
+		{"{hour}", "%H", "16", "0001-01-01T00:00:00Z"},
+		{"{hour}", "%Y%m%d%H", "other", "0001-01-01T00:00:00Z"},
+		{"{hour}", "{1,2}%Y%m{01..28}", "120270109", "0001-01-01T00:00:00Z"},
+	} {
+		spec, err := compileJSON(t, `"partition": "rollup/`+test.pattern+`", "sources": [{"stream_prefix": "meter/", "time_field": "at"}],
+			"schedule": {"cron": "@hourly", "time_zone": "Europe/Amsterdam", "partition": "rollup/`+test.template+`"}`)
+		require.NoError(t, err, test)
+		values, matches := spec.Pattern.Match("rollup/" + test.path)
+		require.True(t, matches, test)
+		require.Equal(t, test.expected, spec.Sources[0].NewFilter("site", values).Since.UTC().Format(time.RFC3339), test)
+	}
+}
