@@ -2,6 +2,8 @@ package orchestrator
 
 import (
 	"cmp"
+	"context"
+	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -17,11 +19,20 @@ const (
 	jobImportCheckInterval = 150 * time.Millisecond
 )
 
+// clientTaintTimeout bounds awaitClientTaints.
+const clientTaintTimeout = 5 * time.Second
+
 // admitRequest refuses a want, taint or backfill that cannot be served, unless one with id was accepted before.
 func (q *query) admitRequest(kind model.Kind, id, firstPartition string) error {
 	refusal := q.checkNewRequest(kind, firstPartition)
-	if refusal == nil || api.CodeOf(refusal) == api.CodeUnavailable {
+	if api.CodeOf(refusal) == api.CodeUnavailable {
 		return refusal
+	}
+	if refusal == nil && kind != model.KindTaint && partition.Realm(firstPartition) != q.config.Realm {
+		refusal = q.awaitClientTaints()
+	}
+	if refusal == nil {
+		return nil
 	}
 	if isRepeated, err := q.reader.Exists(kind.Stream(q.config.Realm, id)); err != nil || isRepeated {
 		return err
@@ -51,6 +62,28 @@ func (q *query) checkNewRequest(kind model.Kind, name string) error {
 		return q.confirmMissingJob(name)
 	case kind != model.KindTaint:
 		return job.CheckUniqueMatch(name)
+	}
+	return nil
+}
+
+// awaitClientTaints waits for the open taints of local partitions that clients have created. Another realm orders
+// a request only behind the invalidations that precede it, and a cascade appends those step by step.
+func (q *query) awaitClientTaints() error {
+	var last *model.Taint
+	if err := q.withState(q.config.Realm, func(state *model.State) {
+		for id, taint := range state.Taints {
+			if !strings.HasPrefix(id, model.GeneratedIDPrefix) && (last == nil || taint.Position > last.Position) {
+				last = taint
+			}
+		}
+	}); err != nil || last == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(q.ctx, clientTaintTimeout)
+	defer cancel()
+	// Taints apply in order.
+	if q.fold.awaitState(ctx, func(state *model.State) bool { return state.Taints[last.ID] == nil }) != nil {
+		return api.Errorf(api.CodeUnavailable, "realm %q is applying taint %q, which may reach the partition; retry, or see `realmlog taint list`", q.config.Realm, last.ID)
 	}
 	return nil
 }

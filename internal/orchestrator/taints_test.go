@@ -36,6 +36,20 @@ func (r *testRealm) refuseTaintSteps(codes ...api.Code) {
 	})
 }
 
+func TestRequestForAnotherRealmDoesNotOvertakeAnOpenTaintOfAClient(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		hq.applyJobs(newJob("base"), newJob("model", "base"), newSiteJob("forecast", "@hq/model"))
+		invalid := hq.build("site/forecast")
+		hq.refuseTaintSteps(api.CodeOverloaded)
+		hq.appendTaint("t", "hq/base")
+		requireRefusal(t, hq.CreateWant, api.CreateWantRequest{Partition: "site/forecast"}, api.CodeUnavailable, `taint "t"`)
+		requireRefusal(t, hq.CreateBackfill, api.CreateBackfillRequest{Partition: "site/forecast"}, api.CodeUnavailable, `taint "t"`)
+		require.Equal(t, invalid.RunID, call(t, hq.CreateWant, api.CreateWantRequest{ID: invalid.ID, Partition: "site/forecast"}).RunID)
+		time.AfterFunc(2*time.Second, func() { hq.store.Intercept(nil) })
+		require.NotEqual(t, invalid.RunID, hq.build("site/forecast").RunID)
+	})
+}
+
 func TestWantsAndRunsWaitForATaintWhoseStepKeepsFailing(t *testing.T) {
 	for name, codes := range map[string][]api.Code{
 		"conflicts":                 {api.CodeStreamSealed},
