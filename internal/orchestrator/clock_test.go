@@ -426,6 +426,49 @@ func TestRebuildOfAnEarlyInputSkipsConsumersThatAreNotDue(t *testing.T) {
 	})
 }
 
+func TestTaintOfAnInputRebuildsNoRetractedPartitionBeforeItsTick(t *testing.T) {
+	runWithSteppedClock(t, func(t *testing.T, site *testRealm, clock *steppedClock) {
+		const input = "calibration/1999-01-01T00:00"
+		start := time.Now()
+		site.startWorker("w", 4)
+		site.applyJobs(newTickJob(input), newJob("calibration/{time}"))
+		site.build("site/" + input)
+		clock.setOffset(10 * time.Minute)
+		advanceTime(30 * time.Second)
+		clock.setOffset(0)
+		advanceTime(30 * time.Second)
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/" + input})
+		advanceTime(11 * time.Minute)
+		clock.requireTimelyBuilds(start)
+	})
+}
+
+func TestOptionalAfterKeepsItsDurationAcrossClockSteps(t *testing.T) {
+	for _, scenario := range []string{"step back before the want", "step back", "step forward"} {
+		t.Run(scenario, func(t *testing.T) {
+			runWithSteppedClock(t, func(t *testing.T, site *testRealm, clock *steppedClock) {
+				withoutWorker, report := newJob("blocked"), newJob("report")
+				withoutWorker.Labels, report.OptionalInputs, report.OptionalAfter = []string{"absent"}, []string{"blocked"}, api.Duration(time.Minute)
+				site.startWorker("w", 1)
+				site.applyJobs(withoutWorker, report)
+				offsets := map[string][]time.Duration{"step back before the want": {year, 0, 0}, "step back": {year, year, 0}, "step forward": {0, 0, year}}[scenario]
+				for _, offset := range offsets[:2] {
+					advanceTime(time.Second)
+					clock.setOffset(offset)
+					advanceTime(time.Second)
+				}
+				id := site.createWant("site/report")
+				advanceTime(20 * time.Second)
+				clock.setOffset(offsets[2])
+				advanceTime(35 * time.Second)
+				require.Equal(t, api.WantWaiting, site.getWant(id).State)
+				advanceTime(10 * time.Second)
+				require.Equal(t, api.WantSatisfied, site.getWant(id).State)
+			})
+		})
+	}
+}
+
 // An owner of format version 1 does not decode the field early_want.
 func TestOwnerThatIgnoresTheEarlyWantTaintsTheRequestedPartition(t *testing.T) {
 	runWithLinkedClocks(t, func(t *testing.T, c linkedClocks) {

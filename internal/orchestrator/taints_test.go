@@ -37,7 +37,7 @@ func (r *testRealm) refuseTaintSteps(codes ...api.Code) {
 }
 
 func TestRequestForAnotherRealmDoesNotOvertakeAnOpenTaintOfAClient(t *testing.T) {
-	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+	runWithHeadquarters(t, func(t *testing.T, hq, _ *testRealm, _ *atomic.Bool) {
 		hq.applyJobs(newJob("base"), newJob("model", "base"), newSiteJob("forecast", "@hq/model"))
 		invalid := hq.build("site/forecast")
 		hq.refuseTaintSteps(api.CodeOverloaded)

@@ -47,6 +47,9 @@ func (s *State) applyWantEvent(id string, event api.Event) error {
 			s.applyDeferredFailure(created.Partition)
 			s.Wants[id] = created
 			s.indexWant(created)
+			if s.hasOptionalInputs(created.Partition) {
+				created.OptionalStart, s.Timeline.LatestStart = event.Time, event.Time
+			}
 			if target := s.Targets[created.Partition]; target != nil {
 				target.DiscoveredInputs = mergeNames(target.DiscoveredInputs, created.DiscoveredInputs)
 			}
@@ -78,6 +81,16 @@ func (s *State) applyWantEvent(id string, event api.Event) error {
 		})
 	}
 	return errUnexpected
+}
+
+// hasOptionalInputs reports whether the job of a local partition has optional inputs.
+func (s *State) hasOptionalInputs(name string) bool {
+	hasAny := func(job *Job) bool { return job != nil && len(job.Info.OptionalInputs) > 0 }
+	if partition.Realm(name) != s.Realm || !slices.ContainsFunc(s.activeJobs, hasAny) {
+		return false
+	}
+	job, _ := s.activeJobs.FindJob(name)
+	return hasAny(job)
 }
 
 // indexWant adds want to its target and to InputWants. Wants are indexed in creation order.

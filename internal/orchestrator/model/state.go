@@ -122,6 +122,8 @@ type Want struct {
 	CancelRequested bool
 	// HasPassedDeadline is set by a WantDeadlinePassed event.
 	HasPassedDeadline bool `json:",omitempty"`
+	// OptionalStart is the reading of the realm clock from which optional_after counts. It is zero if the job had no optional inputs.
+	OptionalStart time.Time `json:",omitzero"`
 }
 
 // NeedsDeadlineMessage reports whether the want of realm has a TTL whose end the owner of its partition must yet be told.

@@ -263,7 +263,7 @@ func (s *State) limitLastTicks(limit time.Time) {
 	}
 }
 
-// moveDeadlines replaces the time from which each TTL and retry delay counts. The position is that of the event which started it.
+// moveDeadlines replaces the time from which each TTL, optional_after and retry delay counts. The position is that of the event which started it.
 func (s *State) moveDeadlines(move func(position api.Position, start time.Time) time.Time) {
 	var changed []Key
 	update := func(deadline *time.Time, position api.Position, duration time.Duration, keys ...Key) {
@@ -272,6 +272,7 @@ func (s *State) moveDeadlines(move func(position api.Position, start time.Time) 
 		}
 	}
 	for _, want := range s.Wants {
+		update(&want.OptionalStart, want.Position, 0, Key{KindPartition, want.Partition})
 		// An imported want has a fixed deadline.
 		if want.TTL > 0 {
 			update(&want.ExpiresAt, want.Position, time.Duration(want.TTL), Key{KindPartition, want.Partition}, Key{KindWant, want.ID})

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,7 +26,8 @@ func (s *Scheduler) omitOptionalInputs(name string, target *model.Target, resolu
 		return resolution.Missing, err
 	}
 	previous, _, err := model.ReadLatest[model.PartitionRecord](s.environment.Reader, model.PartitionStream(name), model.TypePartitionBuilt)
-	now, deadline := s.environment.RealmTime, target.Wants[0].CreatedAt.Add(time.Duration(resolution.Job.Info.OptionalAfter))
+	oldest := target.Wants[0]
+	now, deadline := s.environment.RealmTime, cmp.Or(oldest.OptionalStart, oldest.CreatedAt).Add(time.Duration(resolution.Job.Info.OptionalAfter))
 	isOverdue := !deadline.After(now) && !s.topology.Clock.Unconfirmed
 	var awaited []string
 	for _, input := range resolution.Missing {

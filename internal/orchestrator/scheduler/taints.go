@@ -137,8 +137,8 @@ func (t *taintStep) taintInstance(instance api.Instance) error {
 	message := model.FormatMessage("taint %s: %s", t.taint.ID, cmp.Or(t.taint.Reason, "no reason given"))
 	head, err := t.reader.ReadPartition(instance.Partition)
 	isHandled := !head.IsInstance(head.RunID) && (head.Message == message || t.isRebuilding(instance.Partition))
-	// A consumer whose tick is not due stays tainted when a retraction rebuilds its input.
-	isHandled = isHandled || t.taint.Reason == earlyTickReason && instance.RunID != "" && isRetracted(head)
+	// A consumer whose tick is not due stays tainted when its input is rebuilt.
+	isHandled = isHandled || instance.RunID != "" && isRetracted(head)
 	if err != nil || isHandled || t.batch.Contains(stream) {
 		return err
 	}
