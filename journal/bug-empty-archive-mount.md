@@ -10,8 +10,10 @@ was gone, and a new writer started over in an empty store.
 
 **Fix.** A manifest is deleted again if the listing lacks its predecessor. A history whose Raft state records an upload refuses a store with
 neither a manifest nor a catalog of it. An empty store cannot tell a lost archive from an absent one, so the operator does, with an object `new-archive`.
-A restore starts a new history, which may use a new store.
 
-**Test.** `TestNothingIsArchivedToAStoreThatLacksTheArchive`.
+The check was first skipped for a restored history, which could so upload into the mount point, and a restore from a file saw no later restore point there.
+Both now look for a manifest of the history that the backup records as archived.
 
-**Cost.** Uploads to a replaced bucket need that object, and fail if headquarters has deleted events (`TestKnownIssueNewArchiveStartsAfterADeletion`). The first upload of a history still cannot detect a missing mount.
+**Tests.** `TestNothingIsArchivedToAStoreThatLacksTheArchive`, `TestRestoredHeadquartersRefusesAnEmptyMountPoint`.
+
+**Cost.** Uploads to a replaced bucket need that object, also after a restore. A realm's very first upload cannot detect a missing mount, nor can that after a restore of only its own log.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/store/backup"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -62,6 +63,12 @@ func (s *Store) openRestorePoint(history api.HistoryID) (restoreSource, error) {
 // continues, or else file. Sites may have deleted what only the archive has.
 func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 	points, err := machine.ListRestorePoints(s.archive, s.config.Realm)
+	isMissing := false
+	if err == nil && len(points) == 0 && file.Manifest.WasArchived() {
+		var isNewArchive bool
+		isNewArchive, err = s.archive.IsNewArchive(s.lifetime)
+		isMissing = !isNewArchive
+	}
 	var later []machine.RestorePoint
 	for index := 0; err == nil && index < len(points); index++ {
 		var continues bool
@@ -76,6 +83,8 @@ func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 	switch {
 	case err != nil:
 		return restoreSource{}, api.Errorf(api.CodeUnavailable, "cannot read the archive, which may have later events; repeat the restore, or pass --ignore-copies '*': %v", err)
+	case isMissing:
+		return restoreSource{}, api.Errorf(api.CodeFailedPrecondition, "the archive may have later events than the backup, but %v", archive.ErrMissing)
 	case len(later) > 0:
 		point, err := machine.ChooseRestorePoint(later, api.CurrentHistory)
 		source := newPointSource(point)

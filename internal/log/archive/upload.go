@@ -40,6 +40,9 @@ type segmentScan struct {
 
 // uploadSegments reports whether the rest of the source is less than a segment.
 func (u *logUpload) uploadSegments(ctx context.Context) (isDone bool, _ error) {
+	if err := u.skipLostPrefix(ctx); err != nil {
+		return false, err
+	}
 	if err := u.repairTables(ctx); err != nil {
 		return false, err
 	}
@@ -67,6 +70,8 @@ func (u *logUpload) scanSegment(ctx context.Context) (isFull bool, err error) {
 		u.scan.last = header.End.Position
 		u.scan.byteCount += int64(header.Length)
 		isFull = u.scan.byteCount >= u.config.SegmentBytes || u.scan.last-u.log.Catalog.End.Position >= maxSegmentEvents
+		// The realm records no catalog that ends before the inherited one, and a quiet log might not complete another segment for years.
+		isFull = isFull || u.scan.last == u.source.Inherited.End.Position
 		return !isFull, nil
 	})
 	return isFull, err

@@ -21,13 +21,6 @@ import (
 // ErrFenced means that another Writer of the same history has committed a manifest.
 var ErrFenced = errors.New("another node has written to the archive")
 
-// newArchiveKey is the object with which an operator lets a realm upload its logs again, to a store that has lost them.
-const newArchiveKey = "new-archive"
-
-// errMissing refuses an empty mount point or the wrong bucket. Nodes would delete what they upload there, and lose it when the store returns.
-var errMissing = errors.New("the store lacks what this realm has archived; mount its filesystem or correct archive.url. " +
-	"If the archive is lost for good and this realm has deleted no events, create an empty object named " + newArchiveKey + " at that URL")
-
 // WriterConfig configures a Writer.
 type WriterConfig struct {
 	Reader  *Reader
@@ -52,13 +45,15 @@ type Source struct {
 	IsIndexed bool
 	// Inherited is what the realm knows to be archived. The Writer continues it if the manifest has less.
 	Inherited Catalog
+	// Deleted ends the prefix that only the objects of Inherited must have.
+	Deleted event.Mark
 }
 
 // Snapshot is one committed state of a realm.
 type Snapshot struct {
 	Sources []Source
-	// WasArchived means that the realm has recorded a Point of this history.
-	WasArchived bool
+	// ArchivedHistory has written the last Point that the realm has recorded. It is an earlier one after a restore, and 0 without a Point.
+	ArchivedHistory api.HistoryID
 	// Age is recorded in new segments.
 	Age time.Duration
 	// EncodeState returns Point.State. The parameter logs is parallel to Sources.
@@ -79,6 +74,8 @@ type Writer struct {
 	// committed is the latest manifest, if hasEpoch is set.
 	committed manifest
 	hasEpoch  bool
+	// isNewArchive means that the store lacks earlier uploads, and has newArchiveKey.
+	isNewArchive bool
 	// scans has the progress of the search for the end of each log's next segment.
 	scans map[string]*segmentScan
 	// cleanupManifest was committed at the previous call of Clean.
@@ -114,11 +111,9 @@ func (w *Writer) startEpoch(ctx context.Context, snapshot Snapshot) error {
 	if err != nil {
 		return err
 	}
-	err = w.inheritCatalogs(ctx, &next, snapshot.Sources)
-	if err == nil && snapshot.WasArchived && next.sequence == 0 && len(next.logs) == 0 {
-		if _, err = w.store.read(ctx, newArchiveKey, 0); errors.Is(err, fs.ErrNotExist) {
-			return errMissing
-		}
+	lacksCatalog, err := w.inheritCatalogs(ctx, &next, snapshot.Sources)
+	if err == nil {
+		w.isNewArchive, err = w.checkStore(ctx, &next, snapshot.ArchivedHistory, lacksCatalog)
 	}
 	for _, log := range next.logs {
 		if err == nil {
@@ -135,7 +130,7 @@ func (w *Writer) startEpoch(ctx context.Context, snapshot Snapshot) error {
 
 // inheritCatalogs adds to next the catalogs that are ahead of it, after a restore or a loss of manifests.
 // It omits those that the store lacks, so that those logs are uploaded again.
-func (w *Writer) inheritCatalogs(ctx context.Context, next *manifest, sources []Source) error {
+func (w *Writer) inheritCatalogs(ctx context.Context, next *manifest, sources []Source) (lacksCatalog bool, _ error) {
 	reader := w.config.Reader.WithEmptyCache(ctx)
 	for _, source := range sources {
 		if source.Inherited.End.Position <= FindLog(next.logs, source.Name).Catalog.End.Position {
@@ -146,11 +141,11 @@ func (w *Writer) inheritCatalogs(ctx context.Context, next *manifest, sources []
 		_, err := reader.loadPage(source.Inherited.lastKey)
 		if err == nil {
 			next.logs = append(slices.DeleteFunc(next.logs, func(log Log) bool { return log.Name == source.Name }), Log{Name: source.Name, Catalog: source.Inherited})
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
+		} else if lacksCatalog = true; !errors.Is(err, fs.ErrNotExist) {
+			return false, err
 		}
 	}
-	return nil
+	return lacksCatalog, nil
 }
 
 // checkContinuity refuses to continue an archive that has events that the realm lacks, as after a rollback of all its disks.
@@ -192,7 +187,7 @@ func (w *Writer) commitManifest(ctx context.Context, next manifest) error {
 		return ErrFenced
 	case next.sequence > 1 && len(keys) == 1:
 		// The predecessor has vanished, so the objects that next refers to may have too.
-		return errors.Join(errMissing, w.store.delete(context.WithoutCancel(ctx), key))
+		return errors.Join(ErrMissing, w.store.delete(context.WithoutCancel(ctx), key))
 	}
 	w.committed = next
 	return nil

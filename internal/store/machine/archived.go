@@ -171,3 +171,17 @@ func (s *state) findReleasable(log Log) eventlog.Range {
 	}
 	return eventlog.Range{First: 1}
 }
+
+// findDeletedEnd returns the end of the prefix of log that nodes may have deleted because it is archived.
+func (s *state) findDeletedEnd(log Log) event.Mark {
+	switch {
+	case log.History != nil:
+		return log.History.Placement.Released()
+	case log.PeerName == MergeLogName:
+		return s.archive.mergeFloor
+	}
+	return s.deleted.Floor
+}
+
+// WasArchived reports whether the realm had uploaded a restore point to an archive of its own.
+func (m Manifest) WasArchived() bool { return len(m.state.archive.logs) > 0 }

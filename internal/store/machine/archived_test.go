@@ -3,12 +3,12 @@ package machine_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/archive"
@@ -230,17 +230,37 @@ func TestRestorePointDoesNotReplaceABackupWithAFurtherForkArchive(t *testing.T) 
 	require.ErrorContains(t, points[0].CheckForkArchives(manifest), "site-fork-1")
 }
 
-func TestKnownIssueNewArchiveStartsAfterADeletion(t *testing.T) {
+func TestNewArchiveStartsAfterADeletion(t *testing.T) {
 	r := newArchivedRealm(t)
 	_, manifest := r.mirrorAndDelete(1200)
 	mirror, err := r.MirrorLog("site")
 	require.NoError(t, err)
 	_, err = mirror.Sync()
 	require.NoError(t, errors.Join(err, r.Close()))
+	lostObjects := r.objects
 	r.objects = new(objectstoretest.Memory)
 	require.NoError(t, r.objects.Create(t.Context(), "new-archive", nil))
 	r.openNode(r.fs)
 	require.NoError(t, r.Restore(manifest))
-	_, err = r.tryUpload()
-	knownissue.ExpectFailure(t, err == nil, "an upload starts at position 1, which only the lost archive had")
+	r.Commit(r.uploadView())
+	r.Mirror(r.site, 3000)
+	r.Commit(r.uploadView())
+	require.EqualValues(t, 3000, r.View().ArchivedLog("site.0").Mark.Position)
+	release, found := r.View().PlanRelease(t.Context(), machine.ReleaseRequest{NeedsSpace: true, Failures: map[string]error{}})
+	require.True(t, found)
+	r.Commit(release.Command)
+	require.NoError(t, r.DropReleased())
+	require.Len(t, r.Replay(api.ReadEventsRequest{Realm: "site", After: 1024, History: api.CurrentHistory}), 3000-1024)
+	_, err = r.View().ReadEvents(api.ReadEventsRequest{Realm: "site"})
+	require.ErrorContains(t, err, "from the archive")
+
+	for object, err := range lostObjects.List(t.Context(), "hq/", "") {
+		require.NoError(t, err)
+		if strings.Contains(object.Key, "/segments/") {
+			content, err := lostObjects.Read(t.Context(), object.Key)
+			require.NoError(t, err)
+			require.NoError(t, r.objects.Create(t.Context(), object.Key, content))
+		}
+	}
+	require.Len(t, r.Replay(api.ReadEventsRequest{Realm: "site"}), 3000, "the segments of the lost archive were copied back")
 }

@@ -23,10 +23,6 @@ func (v *View) UploadToArchive(ctx context.Context, writer *archive.Writer, age 
 	if err != nil {
 		return nil, err
 	}
-	history, err := v.ReadOwnHistory()
-	if err != nil {
-		return nil, err
-	}
 	uploaded := uploadedState{age: age, logs: archived, merged: summary}
 	addCatalogs := func(logs []archive.Log) []ArchivedLog {
 		for index := range archived {
@@ -36,7 +32,7 @@ func (v *View) UploadToArchive(ctx context.Context, writer *archive.Writer, age 
 	}
 	logs, err := writer.Archive(ctx, archive.Snapshot{
 		Sources: sources, Age: age, IsStateChanged: v.hasOperatorChanges,
-		WasArchived: v.ArchivedLog(v.machine.realm).Lineage.HistoryID() == history,
+		ArchivedHistory: v.ArchivedLog(v.machine.realm).Lineage.HistoryID(),
 		EncodeState: func(logs []archive.Log) []byte {
 			addCatalogs(logs)
 			manifest.state.archive.uploadedState = uploaded
@@ -80,6 +76,7 @@ func (v *View) listArchiveSources(manifest Manifest) (sources []archive.Source, 
 		archived = append(archived, ArchivedLog{Name: log.PeerName, Mark: marks[index], Lineage: lineage, IsFiltered: isFiltered})
 		sources = append(sources, archive.Source{
 			Name: log.PeerName, Events: log.Events, End: marks[index], IsIndexed: log.Indexed != nil, Inherited: v.ArchivedLog(log.PeerName).Catalog,
+			Deleted: v.state.findDeletedEnd(log),
 		})
 	}
 	return sources, archived, err

@@ -151,5 +151,8 @@ func (v *View) findLogWithMark(origin string, mark event.Mark) (_ *indexedlog.Lo
 		}
 		failure = cmp.Or(failure, err)
 	}
+	if log, err := v.findAbandonedMirror(origin, mark); log != nil || err != nil {
+		return log, err
+	}
 	return nil, cmp.Or(failure, fmt.Errorf("the log of realm %s lacks %v", origin, mark))
 }

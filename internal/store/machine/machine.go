@@ -85,6 +85,8 @@ type Machine struct {
 	// exportLogs maps each *indexedlog.Log to its *export.Log.
 	exportLogs      sync.Map
 	uplinkResponses uplinkResponses
+	// abandonedMirrors maps an origin to the last abandonedMirror that was found for it.
+	abandonedMirrors sync.Map
 
 	batch batch
 	// partialIndex is that of the last entry that a failed Apply has applied, or 0.

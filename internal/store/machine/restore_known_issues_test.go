@@ -7,6 +7,8 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/placement"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
@@ -34,4 +36,24 @@ func TestKnownIssueForkBelowTheFloorOfAMirrorKeepsTheSharedPrefix(t *testing.T) 
 	_, resolution, err := node.View().PlanForkResolution("hq", "")
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, resolution.SharedPosition == 101, "no node can copy a deleted prefix, so readers of the shared events are refused")
+}
+
+func TestKnownIssueSiteShipsAfterItsDeletedEventsWereLostWithHeadquartersAndItsArchive(t *testing.T) {
+	hq := machinetest.NewRealm(t, "hq", 0)
+	site := machinetest.Open(t, machine.Config{
+		Realm: "site", Resources: indexedlog.NewResources(indexedlog.ResourceOptions{SegmentBytes: 1}),
+		CallPeers: func(placement.Copyset, []byte) ([]byte, error) { return nil, machine.ErrNoUplink },
+		CallUplink: func(request []byte) ([]byte, error) {
+			return hq.View().ServeUplinkRequest(request, func(string) error { return nil })
+		},
+	})
+	for range 4 {
+		site.AppendEvents("event", 512)
+	}
+	require.NoError(t, site.RaiseFloor(site.View().Position()))
+	require.NoError(t, site.DeleteFiles())
+	mirror, _, err := hq.ReconcileMirror("site")
+	require.NoError(t, err)
+	err = machinetest.CopyLog(site.OwnLog().EventLog(), mirror, site.View().Position())
+	knownissue.ExpectFailure(t, err == nil, "a mirror cannot skip events that no realm and no archive has")
 }

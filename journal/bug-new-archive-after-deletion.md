@@ -1,0 +1,17 @@
+# Headquarters could not start a new archive once it had deleted events
+
+**Found by** an independent model tester.
+
+**Symptom.** After the loss of the archive, uploads to a new store failed for good. So nothing later was archived, and no realm could delete.
+
+**Cause.** A catalog covers its log from position 1, which only the lost archive had.
+
+**Fix.** With the object `new-archive`, the catalog of a log starts with one entry for the deleted prefix, which refers to the last page of the lost catalog.
+That is an ordinary entry of a high level, so the format is unchanged and earlier builds read it. A read of the prefix fails as for any missing object,
+and works again if the objects are copied back. A catalog that starts later was rejected: every reader would have had to tell "lost" from "empty".
+
+The realm ignores an upload whose catalog is shorter than the recorded one. So a segment now also ends where that catalog did; a quiet log would otherwise have blocked all others.
+
+**Tests.** `TestNewArchiveStartsAfterADeletion`, and `TestNewArchiveContinuesAfterTheEventsThatWereLostWithThePreviousOne` on real processes, with a restore from the new archive.
+
+**Cost.** Such a log gets no stream tables, so a lookup asks each later segment. A stream without a later event is `unavailable`, because the lost part may have it. `verify` keeps reporting the loss.

@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+// unmountArchive leaves an empty directory at the URL of the archive, and returns the function that undoes that.
+func (f archiveFleet) unmountArchive() (remount func()) {
+	directory, movedPath := strings.TrimPrefix(f.url, "file://"), filepath.Join(f.t.TempDir(), "archive")
+	require.NoError(f.t, os.Rename(directory, movedPath))
+	require.NoError(f.t, os.Mkdir(directory, 0o700))
+	return func() {
+		require.NoError(f.t, os.RemoveAll(directory))
+		require.NoError(f.t, os.Rename(movedPath, directory))
+	}
+}
+
+func TestSiteShipsItsDeletedEventsAgainAfterARollbackOfHeadquarters(t *testing.T) {
+	t.Parallel()
+	for name, arguments := range map[string][]string{"full backup": nil, "own log": {"--realm", "hq"}} {
+		t.Run(name, func(t *testing.T) {
+			local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
+			local.WaitForMirror("hq", placedSite)
+			path := filepath.Join(t.TempDir(), "hq.backup")
+			local.requireSuccess("hq", append([]string{"backup", path}, arguments...)...)
+			local.deleteCurrentEvents(placedSite)
+			local.replaceAllDisks("hq")
+			local.runRestore("hq", path, "--yes", "--ignore-copies", "*")
+			local.appendEvents(placedSite, 1)
+			local.WaitForMirror("hq", placedSite)
+			local.requireIndexedReads("hq-1")
+			require.Greater(t, len(local.replay("hq-1", placedSite)), budgetEvents)
+		})
+	}
+}
+
+func TestRestoredHeadquartersRefusesAnEmptyMountPoint(t *testing.T) {
+	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
+	local.waitUntilArchived()
+	path := filepath.Join(t.TempDir(), "hq.backup")
+	local.requireSuccess("hq", "backup", path)
+	local.Stop("hq-1")
+	remount := local.unmountArchive()
+	local.replaceAllDisks("hq")
+	local.requireFailure("mount its filesystem", "hq", "restore", path, "--yes")
+	local.runRestore("hq", path, "--yes", "--ignore-copies", "*")
+	local.WaitForStatus("hq-1", func(status api.Status) bool {
+		return strings.Contains(status.Storage.ArchiveError, "mount its filesystem")
+	})
+
+	local.Stop("hq-1")
+	remount()
+	local.Restart("hq-1")
+	local.appendEvents(placedSite, 1)
+	local.waitUntilArchived()
+}
+
+func TestNewArchiveContinuesAfterTheEventsThatWereLostWithThePreviousOne(t *testing.T) {
+	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
+	local.deleteCurrentEvents("hq")
+	local.deleteCurrentEvents(placedSite)
+	local.waitUntilWithinBudget()
+	local.Stop("hq-1")
+	local.unmountArchive()
+	require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
+	local.Restart("hq-1")
+
+	firstKept := findStoredLog(local.WaitForStatus("hq-1", func(status api.Status) bool { return status.Ready }), placedSite).FirstLocalPosition
+	local.deleteCurrentEvents(placedSite)
+	local.waitUntilWithinBudget()
+	end := local.WaitForMirror("hq", placedSite)
+	requireKeptEvents := func() {
+		position := firstKept - 1
+		for stored, err := range api.ReplayEvents(t.Context(), local.NewClient("hq"), api.ReadEventsRequest{Realm: placedSite, After: api.Cursor(position), History: api.CurrentHistory}) {
+			require.NoError(t, err)
+			position++
+			require.Equal(t, position, stored.Position)
+		}
+		require.GreaterOrEqual(t, position, end)
+		_, err := newSingleAttemptClient(t, local.Fleet, "hq-1").ReadEvents(t.Context(), api.ReadEventsRequest{Realm: placedSite})
+		require.ErrorContains(t, err, "from the archive")
+	}
+	requireKeptEvents()
+	local.replaceAllDisks("hq")
+	local.runRestore("hq", "--from-archive", local.url, "--yes")
+	requireKeptEvents()
+	local.appendEvents(placedSite, 1)
+	local.waitUntilArchived()
+}
