@@ -16,3 +16,6 @@ clock had stood still.
 `TestLeaseThatLapsesWhileTheStoreIsAvailableUsesAnAttempt`.
 
 **Cost.** One read after a lapsed lease. The job is still killed and repeated.
+
+**After a step back of the clock**, an outage during the copy of inputs still used an attempt, because the worker measured it in commit times, which then stand still.
+It now also counts its own monotonic time. Test: `TestOutageDuringTheCopyOfInputsUsesNoAttemptAfterAStepBackOfTheClock`.

@@ -138,6 +138,7 @@ func (e *execution) produceResult(runContext context.Context, files *workspace, 
 	ctx, cancel := mergeCancellation(runContext, e.stopping)
 	defer cancel()
 	var exit supervisor.Exit
+	preparationStart := supervisor.Now()
 	command, err := e.prepareJob(ctx, files, position)
 	if err == nil {
 		exit, err = e.runJob(ctx, command)
@@ -145,7 +146,7 @@ func (e *execution) produceResult(runContext context.Context, files *workspace, 
 	isPreparationTimeout := errors.Is(err, errPreparationTimeout)
 	isLeaseLapsed := exit.Killed && supervisor.Now() < e.timeoutTime
 	isOutage := ctx.Err() == nil && (isLeaseLapsed && e.wasStoreUnavailable(ctx) ||
-		isPreparationTimeout && e.measureOutage(ctx, first) > max(minOutage, time.Duration(e.scheduled.Job.Timeout)/4))
+		isPreparationTimeout && e.measureOutage(ctx, first, preparationStart) > max(minOutage, time.Duration(e.scheduled.Job.Timeout)/4))
 	var outcome model.RunOutcome
 	switch {
 	case (err != nil || exit.Killed || exit.Status.Signaled() || exit.LaunchError != "") && e.stopping.Err() != nil:

@@ -137,7 +137,17 @@ func TestTimeoutEndsARunWhoseInputCopyIsBlocked(t *testing.T) {
 
 func TestOutageDuringTheCopyOfInputsUsesNoAttempt(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 0)
+	checkOutageDuringTheCopyOfInputs(t, newFixture(t, 0))
+}
+
+func TestOutageDuringTheCopyOfInputsUsesNoAttemptAfterAStepBackOfTheClock(t *testing.T) {
+	t.Parallel()
+	// Commit times then keep their highest value.
+	commitTime := time.Now()
+	checkOutageDuringTheCopyOfInputs(t, newFixtureWithCommitTimes(t, 0, func() time.Time { return commitTime }))
+}
+
+func checkOutageDuringTheCopyOfInputs(t *testing.T, f *fixture) {
 	f.startWorker("w")
 	f.startJob("large", `head -c 16777217 /dev/zero > "$REALMLOG_OUTPUT"`)
 	isBlocking, release := holdWriteLease(t, filepath.Join(f.directory, "outputs-w", filepath.Base(f.awaitOutput("large").URI)))

@@ -27,9 +27,13 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, leaseTimeout time.Duration) *fixture {
+	return newFixtureWithCommitTimes(t, leaseTimeout, time.Now)
+}
+
+func newFixtureWithCommitTimes(t *testing.T, leaseTimeout time.Duration, readCommitTime func() time.Time) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), buildtest.Timeout)
 	t.Cleanup(cancel)
-	f := &fixture{t: t, ctx: ctx, store: buildtest.NewStore(t, "site", time.Now), directory: t.TempDir()}
+	f := &fixture{t: t, ctx: ctx, store: buildtest.NewStore(t, "site", readCommitTime), directory: t.TempDir()}
 	f.Orchestrator = orchestrator.New(orchestrator.Config{
 		Store: f.store, Realm: "site", Now: time.Now, FS: vfs.NewMemory(), Directory: "/builds", LeaseTimeout: leaseTimeout,
 		Leadership: func() (bool, <-chan struct{}) { return true, nil },

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/worker/supervisor"
 )
 
 // maxClockEvents exceeds the count of lease clock events in one lease timeout.
@@ -29,15 +30,17 @@ func (e *execution) wasStoreUnavailable(ctx context.Context) bool {
 }
 
 // measureOutage returns for how long the lease clock has stood still since scheduled, the first event of the run.
-// It waits for the clock's next event, which follows the end of an outage.
-func (e *execution) measureOutage(ctx context.Context, scheduled api.Event) (outage time.Duration) {
+// It waits for the clock's next event, which follows the end of an outage. Commit times stand still
+// after a step back of the realm clock, so it also counts from preparationStart, a reading of supervisor.Now.
+func (e *execution) measureOutage(ctx context.Context, scheduled api.Event, preparationStart time.Duration) (outage time.Duration) {
 	stream, page, err := e.readClockEvents(ctx, api.MaxPageEvents)
 	if api.CodeOf(err) == api.CodeNotFound {
 		page, err = api.StreamPage{LastVersion: api.NoStream}, nil
 	}
 	events := slices.DeleteFunc(page.Events, func(event api.Event) bool { return event.Position < scheduled.Position })
 	start := scheduled.Time
-	if len(events) == api.MaxPageEvents {
+	isTruncated := len(events) == api.MaxPageEvents
+	if isTruncated {
 		start = events[len(events)-1].Time
 	}
 	request := api.ReadStreamRequest{Stream: stream, From: new(page.LastVersion + 1), History: api.CurrentHistory, Limit: 1, Wait: true}
@@ -47,7 +50,11 @@ func (e *execution) measureOutage(ctx context.Context, scheduled api.Event) (out
 	if len(page.Events) == 0 {
 		return 0
 	}
-	return page.Events[0].Time.Sub(start) - sumClockEvents(append(events, page.Events...), scheduled.Position)
+	elapsed := page.Events[0].Time.Sub(start)
+	if !isTruncated {
+		elapsed = max(elapsed, supervisor.Now()-preparationStart)
+	}
+	return elapsed - sumClockEvents(append(events, page.Events...), scheduled.Position)
 }
 
 // readClockEvents returns the stream of the lease clock, and its last events up to limit.
