@@ -67,6 +67,10 @@ func describeBackfill(q *query, realm, id string) (backfill api.Backfill, openSt
 	backfill = newBackfill(realm, id, created, names)
 	backfill.CreatedAt = first.Time
 	openStream, err = q.addBackfillProgress(&backfill)
+	if last.Seal && backfill.State == api.BackfillPending {
+		progress, _ := model.Decode[model.BackfillProgress](last) // An admin can seal the stream with any event.
+		backfill.State, backfill.EndedAt, backfill.Message = api.BackfillFailed, last.Time, progress.Message
+	}
 	if backfill.State.IsTerminal() {
 		return backfill, "", err
 	}

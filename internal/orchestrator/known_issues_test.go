@@ -40,16 +40,6 @@ func TestKnownIssueConsumerInAnotherRealmFinishesUnderContinuousArrivals(t *test
 	})
 }
 
-func TestKnownIssueTaintForARelayedRealmWithoutJobsEnds(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		site.store.AddMirror("other", false)
-		site.mirrorWithContact(startRealm(t, "other"), nil)
-		id := call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "other/a"}).ID
-		advanceTime(15 * time.Minute)
-		knownissue.ExpectFailure(t, call(t, site.GetTaint, api.GetRequest{ID: id}).State != api.TaintPending, "a realm that does not mirror the requester never answers")
-	})
-}
-
 func TestKnownIssueLargeOutputThatAnotherRealmMissesIsRebuilt(t *testing.T) {
 	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
 		site.applyJobs(newJob("large"))

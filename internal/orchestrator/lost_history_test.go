@@ -12,6 +12,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 // restorableFleet is two linked realms that can be stopped for a restore.
@@ -195,4 +196,31 @@ func TestWantForARelayedRealmThatNeverMirrorsTheRequesterFails(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTaintAndBackfillForARelayedRealmWithoutJobsFail(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.store.AddMirror("other", false)
+		site.mirrorWithContact(startRealm(t, "other"), nil)
+		taintID := call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "other/a"}).ID
+		backfillID := call(t, site.CreateBackfill, api.CreateBackfillRequest{Partition: "other/a/{1..3}"}).ID
+		advanceTime(4 * time.Minute)
+		require.Equal(t, api.TaintPending, call(t, site.GetTaint, api.GetRequest{ID: taintID}).State, "the owner may yet add the mirror")
+		taint := call(t, site.GetTaint, api.GetRequest{ID: taintID, Wait: true})
+		require.Equal(t, api.TaintFailed, taint.State)
+		require.Contains(t, taint.Message, `realm "other" does not mirror realm "site"`)
+		backfill := call(t, site.GetBackfill, api.GetRequest{ID: backfillID, Wait: true})
+		require.Equal(t, api.BackfillFailed, backfill.State)
+		require.Equal(t, taint.Message, backfill.Message)
+		site.requireIdle()
+	})
+}
+
+func TestWaitForATaintOfACutOffRealmEndsOnceItIsAbandoned(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, _ *testRealm, isLinkUp *atomic.Bool) {
+		isLinkUp.Store(false)
+		id := call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "site/a"}).ID
+		time.AfterFunc(time.Second, func() { hq.sealStream(model.KindTaint.Stream("hq", id)) })
+		require.Equal(t, api.TaintFailed, call(t, hq.GetTaint, api.GetRequest{ID: id, Wait: true}).State)
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -14,6 +15,8 @@ import (
 
 // inputsPerRead is the count of inputs that cost as much to expand or decode as one read of a stream.
 const inputsPerRead = 10
+
+const ownSealPollInterval = 10 * time.Second
 
 // query serves one request. Its first read of each realm is linearizable, so
 // the stale reads that follow on the same node are at least as current.
@@ -194,20 +197,39 @@ func getItem[T any](q *query, describe describer[T], request api.GetRequest) (T,
 	if err != nil || !request.Wait || openStream == "" {
 		return item, err
 	}
-	// A transient error is returned, so that the client continues on another node.
-	next := api.ReadStreamRequest{Stream: openStream, Limit: 1, Wait: true}
-	for page := (api.StreamPage{}); !page.Sealed; next.From, next.History = new(page.LastVersion+1), page.History {
-		page, err = q.config.Store.ReadStream(q.ctx, next)
+	for {
+		isSealed, err := q.awaitSeal(openStream, realm)
 		if err != nil {
 			return item, err
 		}
+		// The sealed stream can be that of a lost request with the same ID.
+		item, nextStream, err := describe(q.newQuery(q.ctx), realm, id)
+		if err != nil || nextStream == "" || isSealed && nextStream == openStream {
+			return item, err
+		}
+		openStream = nextStream
 	}
-	// The sealed stream can be that of a lost request with the same ID.
-	item, nextStream, err := describe(q.newQuery(q.ctx), realm, id)
-	if err == nil && nextStream != "" && nextStream != openStream {
-		return getItem(q.newQuery(q.ctx), describe, request)
+}
+
+// awaitSeal blocks until stream is sealed. A transient error is returned, so that the client continues on another node.
+// It also returns after ownSealPollInterval if stream is not in requester, which can end a request that it has not delivered.
+func (q *query) awaitSeal(stream, requester string) (isSealed bool, err error) {
+	ctx := q.ctx
+	if owner, _ := api.SplitStream(stream); owner != requester {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, ownSealPollInterval)
+		defer cancel()
 	}
-	return item, err
+	next := api.ReadStreamRequest{Stream: stream, Limit: 1, Wait: true}
+	for page := (api.StreamPage{}); !page.Sealed; next.From, next.History = new(page.LastVersion+1), page.History {
+		page, err = q.config.Store.ReadStream(ctx, next)
+		if err != nil && ctx.Err() != nil && q.ctx.Err() == nil {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // resolveID validates the ID of a new want, taint or backfill, or generates one.

@@ -53,6 +53,11 @@ func (s *Scheduler) failUndeliverableWants(key model.Key, owner string) error {
 	if hasExpired && s.failWantsOfOwner(key, owner, "so it has not received the want", func(want *model.Want) bool { return want.Position <= timer.position }) {
 		return nil
 	}
+	if mirror := s.topology.Statuses[owner]; hasExpired && err == nil && mirror.Position >= mirror.SourcePosition {
+		if found, err := s.failUndeliveredRanges(key, owner, timer.position); found || err != nil {
+			return err
+		}
+	}
 	if hasExpired || !isInContact {
 		timer.startedAt, timer.position = now, s.state.Position
 	}
