@@ -47,7 +47,7 @@ func (q *query) checkNewRequest(kind model.Kind, name string) error {
 	// A match in a stale state is enough, because the scheduler decides again.
 	err := q.fold.withState(q.ctx, func(state *model.State) {
 		job, _ = state.ActiveJobs().FindJob(name)
-		refusal = model.CheckOpenCount(q.config.Realm, kind, state.CountOpen(kind))
+		refusal = model.CheckOpenCount(q.config.Realm, kind, state.CountOpenFor(kind, q.config.Realm))
 		if owner := partition.Realm(name); refusal == nil && kind == model.KindTaint {
 			refusal = model.CheckOpenCount(owner, kind, state.CountOutgoingTaints(owner))
 		}

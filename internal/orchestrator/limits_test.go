@@ -121,3 +121,27 @@ func TestBackfillsOfAnotherRealmFailAtTheOpenBackfillLimit(t *testing.T) {
 		require.Equal(t, api.BackfillRunning, call(t, hq.GetBackfill, api.GetRequest{ID: fmt.Sprint(model.MaxOpenBackfills - 1)}).State)
 	})
 }
+
+func TestBackfillsOfAnotherRealmLeaveRoomForThoseOfOtherRequesters(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, other := startRealm(t, "hq"), startRealm(t, "other")
+		site.applyJobs(newJob("a/{n}"))
+		batch := model.NewBatch("hq", "requests")
+		for index := range model.MaxOpenBackfills {
+			batch.CreateBackfill(fmt.Sprint(index), model.BackfillCreated{Partition: fmt.Sprint("site/a/", index)})
+		}
+		_, err := hq.store.Append(t.Context(), batch.Appends()...)
+		require.NoError(t, err)
+		linkRealms(hq, site)
+		linkRealms(other, site)
+		advanceTime(2 * time.Second)
+		call(t, site.CreateBackfill, api.CreateBackfillRequest{Partition: "site/a/local"})
+		for requester, expected := range map[*testRealm]api.BackfillState{other: api.BackfillRunning, hq: api.BackfillFailed} {
+			id := call(t, requester.CreateBackfill, api.CreateBackfillRequest{Partition: "site/a/remote"}).ID
+			advanceTime(time.Second)
+			backfill := call(t, requester.GetBackfill, api.GetRequest{ID: id})
+			require.Equal(t, expected, backfill.State)
+			require.False(t, backfill.PendingDelivery)
+		}
+	})
+}

@@ -185,7 +185,7 @@ func (b BackfillCreated) ParsePartitions() (partition.Range, error) {
 func (s *State) applyBackfillEvent(id string, event api.Event) error {
 	backfill := s.Backfills[id]
 	switch {
-	case backfill == nil && event.Type == TypeBackfillCancelRequested:
+	case backfill == nil && (event.Type == TypeBackfillCancelRequested || event.Type == TypeBackfillFailed):
 		return nil
 	case backfill == nil:
 		header, created, err := DecodeFirst[BackfillCreated](event, TypeBackfillCreated)
@@ -195,10 +195,12 @@ func (s *State) applyBackfillEvent(id string, event api.Event) error {
 		}
 		if err == nil && partition.Realm(created.Partition) == s.Realm {
 			s.Backfills[id] = &Backfill{Header: header, BackfillCreated: created, names: names}
+			s.addBackfillCount(id, 1)
 		}
 		return err
 	case event.Seal:
 		delete(s.Backfills, id)
+		s.addBackfillCount(id, -1)
 		for _, want := range SortByCreation(s.Wants) {
 			if want.BackfillID == id && want.Outcome == nil {
 				s.detachWant(want)

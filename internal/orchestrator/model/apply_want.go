@@ -45,7 +45,7 @@ func (s *State) applyWantEvent(id string, event api.Event) error {
 		created, err := DecodeWant(event)
 		if err == nil {
 			s.applyDeferredFailure(created.Partition)
-			s.Wants[id] = created
+			s.Wants[id], created.Requester = created, s.findRequester(created)
 			s.indexWant(created)
 			if s.hasOptionalInputs(created.Partition) {
 				created.OptionalStart, s.Timeline.LatestStart = event.Time, event.Time
@@ -95,6 +95,7 @@ func (s *State) hasOptionalInputs(name string) bool {
 
 // indexWant adds want to its target and to InputWants. Wants are indexed in creation order.
 func (s *State) indexWant(want *Want) {
+	s.addRequesterCount(KindWant, want.Requester, 1)
 	if want.Source == SourceInput && want.Outcome == nil && !want.CancelRequested {
 		s.inputWants[want.Partition] = append(s.inputWants[want.Partition], want)
 	}
@@ -130,6 +131,7 @@ func (s *State) decideTarget(name string, outcome WantOutcome) {
 
 func (s *State) endWant(want *Want, outcome WantOutcome) {
 	delete(s.Wants, want.ID)
+	s.addRequesterCount(KindWant, want.Requester, -1)
 	if want.TTL > 0 {
 		s.notifyObserver(KindWant, want.ID)
 	}

@@ -76,6 +76,7 @@ func (s *State) rebuildIndexes() (err error) {
 		}
 	}
 	for _, backfill := range s.Backfills {
+		s.addBackfillCount(backfill.ID, 1)
 		backfill.names, err = backfill.ParsePartitions()
 		if err != nil {
 			return err

@@ -9,7 +9,7 @@ import (
 )
 
 // These limits bound the memory of a State and the work of a scheduler's round.
-// At a limit of open requests, new ones from clients are refused.
+// At a limit of open requests, new ones from clients are refused. State.CountOpenFor says which count.
 const (
 	// At MaxOpenWants, wants from other realms fail and schedules wait; backfills wait at
 	// half of it. Wants that accepted work needs (inputs, rebuilds) are never refused.

@@ -69,6 +69,8 @@ type State struct {
 	inputWants map[string][]*Want
 	loads      map[Key]Load
 	observe    func(Key)
+	// requesterCounts is keyed by KindWant or KindBackfill, and by another realm.
+	requesterCounts map[Key]int
 	// revokedByPartition indexes RevokedRuns.
 	revokedByPartition map[string]*Run
 }
@@ -122,6 +124,8 @@ type Want struct {
 	CancelRequested bool
 	// HasPassedDeadline is set by a WantDeadlinePassed event.
 	HasPassedDeadline bool `json:",omitempty"`
+	// Requester is the other realm toward whose share of MaxOpenWants the want counts, or "".
+	Requester string `json:",omitempty"`
 	// OptionalStart is the reading of the realm clock from which optional_after counts. It is zero if the job had no optional inputs.
 	OptionalStart time.Time `json:",omitzero"`
 }
@@ -271,7 +275,7 @@ func NewState(realm string) *State {
 		Jobs: map[string]*Job{}, LastTicks: map[string]time.Time{}, Wants: map[string]*Want{}, Runs: map[string]*Run{},
 		Targets: map[string]*Target{}, Workers: map[string]*Worker{}, Taints: map[string]*Taint{},
 		Backfills: map[string]*Backfill{}, Imports: map[string]ImportCursor{}, OutgoingTaints: map[string]*Taint{},
-		InputFailures: map[string]InputFailure{}, inputWants: map[string][]*Want{}, loads: map[Key]Load{},
+		InputFailures: map[string]InputFailure{}, inputWants: map[string][]*Want{}, loads: map[Key]Load{}, requesterCounts: map[Key]int{},
 		RevokedRuns: map[string]*Run{}, revokedByPartition: map[string]*Run{},
 		Stale: map[string]*Stale{}, InputWatches: map[string]*InputWatch{}, SourcePositions: map[string]api.Position{}, UnscannedJobs: map[string]bool{},
 	}

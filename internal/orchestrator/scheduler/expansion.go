@@ -32,7 +32,7 @@ func (s *Scheduler) advanceBackfill(key model.Key, backfill *model.Backfill, rec
 		s.addDecision(key).EndBackfill(backfill.ID, state, progress)
 		return nil
 	}
-	maxActive := min(cmp.Or(backfill.MaxActive, defaultBackfillMaxActive), progress.CountActive()+model.MaxOpenWants/2-s.countOpen(model.KindWant))
+	maxActive := min(cmp.Or(backfill.MaxActive, defaultBackfillMaxActive), progress.CountActive()+model.MaxOpenWants/2-s.countOpenFor(model.KindWant, backfill.ID))
 	needsRefill := remainingCount > 0 && maxActive-progress.CountActive() >= max(1, maxActive/backfillRefillDivisor)
 	if !needsRefill && (!recordsProgress || progress == backfill.Recorded) {
 		return nil

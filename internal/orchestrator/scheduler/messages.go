@@ -124,7 +124,7 @@ func (s *Scheduler) importWantOutcome(batch *model.Batch, origin, id string, out
 // admitWant fails the want with refusal, or at the limit of open wants. Leaving it in the outbox would
 // also block the later cancels and outcomes, without which the count of open wants cannot fall.
 func (s *Scheduler) admitWant(batch *model.Batch, id string, created model.WantCreated, refusal string) {
-	refusal = cmp.Or(refusal, s.describeOverload(model.KindWant))
+	refusal = cmp.Or(refusal, s.describeOverload(model.KindWant, id))
 	batch.CreateWant(id, created)
 	if refusal != "" {
 		batch.EndWant(id, model.WantOutcome{State: api.WantFailed, Message: refusal})
@@ -141,16 +141,16 @@ func (s *Scheduler) admitTaint(batch *model.Batch, id string, created model.Tain
 
 // admitBackfill fails the backfill at the limit of open backfills.
 func (s *Scheduler) admitBackfill(batch *model.Batch, id string, created model.BackfillCreated) {
-	refusal := s.describeOverload(model.KindBackfill)
+	refusal := s.describeOverload(model.KindBackfill, id)
 	batch.CreateBackfill(id, created)
 	if refusal != "" {
 		batch.EndBackfill(id, api.BackfillFailed, model.BackfillProgress{Message: refusal})
 	}
 }
 
-// describeOverload returns why the realm accepts no further request of kind, or "".
-func (s *Scheduler) describeOverload(kind model.Kind) string {
-	if err := model.CheckOpenCount(s.state.Realm, kind, s.countOpen(kind)); err != nil {
+// describeOverload returns why the realm does not accept the request of kind with id, or "".
+func (s *Scheduler) describeOverload(kind model.Kind, id string) string {
+	if err := model.CheckOpenCount(s.state.Realm, kind, s.countOpenFor(kind, id)); err != nil {
 		return api.AsError(err, api.CodeOverloaded).Message
 	}
 	return ""

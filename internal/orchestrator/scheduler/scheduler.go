@@ -398,8 +398,15 @@ func (s *Scheduler) addUnlessEmpty(decision *Decision) (isAdded bool) {
 }
 
 // countOpen returns the count of open wants, taints or backfills, including those that this round creates.
-func (s *Scheduler) countOpen(kind model.Kind) int {
-	count := s.state.CountOpen(kind)
+func (s *Scheduler) countOpen(kind model.Kind) int { return s.countOpenFor(kind, "") }
+
+// countOpenFor is countOpen for the requests that follow from the one with the local ID id. See model.State.CountOpenFor.
+func (s *Scheduler) countOpenFor(kind model.Kind, id string) int {
+	requester, _, isImported := model.SplitImportedID(id)
+	if !isImported {
+		requester = s.state.Realm
+	}
+	count := s.state.CountOpenFor(kind, requester)
 	for _, decision := range s.decisions {
 		count += decision.CountRequests(kind)
 	}
