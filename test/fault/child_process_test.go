@@ -17,14 +17,15 @@ const childTestVariable = "REALMLOG_TEST_CHILD"
 // runInChildProcess calls run in a process that runs only the top-level test t. The clients of
 // other plans would otherwise share its Go scheduler and garbage collector, and add to its response times.
 // The child has the same binary, environment and fleet slots, and runs while the other parallel tests do.
-func runInChildProcess(t *testing.T, run func()) {
+func runInChildProcess(t *testing.T, run func(), commandPrefix ...string) {
 	if os.Getenv(childTestVariable) == t.Name() {
 		run()
 		return
 	}
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	child := exec.CommandContext(t.Context(), executable, "-test.v", "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
+	arguments := append(commandPrefix, executable, "-test.v", "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
+	child := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 	child.Env = append(os.Environ(), childTestVariable+"="+t.Name())
 	// The kernel sends Pdeathsig when the starting thread ends.
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

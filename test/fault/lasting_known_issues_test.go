@@ -1,0 +1,46 @@
+package fault
+
+import (
+	"os/exec"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/fleet"
+)
+
+// findLastingInterruption runs one case of TestServiceResumesDuringLastingFaults. It reports whether
+// a probe whose name matches probePattern had no success from the first 10 s to the end of the fault.
+func findLastingInterruption(t *testing.T, faultName string, nodeIndexes []int, faultyRealm, linkedRealm, probePattern string) bool {
+	fault := lastingFaults[slices.IndexFunc(lastingFaults, func(fault lastingFault) bool { return fault.name == faultName })]
+	err := runLastingFault(t, fault, nodeIndexes, faultyRealm, linkedRealm)
+	t.Log(err)
+	return err != nil && regexp.MustCompile(probePattern+`: no success from \d\.\d s to 30\.0 s`).MatchString(err.Error())
+}
+
+func TestKnownIssueForwardingStopsForAClientAfterTheLinkNodeIsCutOffFromItsPeers(t *testing.T) {
+	t.Parallel()
+	isInterrupted := findLastingInterruption(t, "inbound_partition", []int{1}, fleet.HQ, fleet.FormatSiteName(1), `forwarding from hq-\d`)
+	knownissue.ExpectFailure(t, !isInterrupted, "a Go client forwards no append for 30 s, although the link has moved")
+}
+
+func TestKnownIssueNodesThatHearNoPeerStopTheMirrorsOfASite(t *testing.T) {
+	t.Parallel()
+	// The bug depends on which nodes dial first, so a run may miss it.
+	if findLastingInterruption(t, "inbound_partition", []int{0, 1}, fleet.FormatSiteName(1), fleet.HQ, `shipping to site-01-\d`) {
+		knownissue.ExpectFailure(t, false, "the healthy majority of a site receives no event of headquarters")
+	}
+}
+
+func TestKnownIssueLinkNodeWithoutInodesStopsTheMirrors(t *testing.T) {
+	t.Parallel()
+	if output, err := exec.Command("unshare", "-rm", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).CombinedOutput(); err != nil {
+		t.Logf("the bug is not shown, because this host cannot mount a tmpfs in a namespace: %v: %s", err, output)
+		return
+	}
+	runInChildProcess(t, func() {
+		isInterrupted := findLastingInterruption(t, "no_inodes_at_segment_end", []int{1}, fleet.FormatSiteName(1), fleet.HQ, `shipping to site-01-\d`)
+		knownissue.ExpectFailure(t, !isInterrupted, "no node of a site receives events while the node with the link cannot create a segment")
+	}, "unshare", "-rm")
+}
