@@ -28,6 +28,36 @@ func (w *Writer) Clean(ctx context.Context) error {
 	}
 	w.committed.epochs = keepLast(epochs, keptEpochCount+1)
 
+	hasCommitted, err := w.hasManifest(ctx, w.committed)
+	if err != nil {
+		return err
+	}
+	w.isManifestLost = !hasCommitted
+	// In a store that was replaced, the same sequences belong to other manifests, whose objects are in use.
+	isStored, err := w.hasManifest(ctx, w.cleanupManifest)
+	if err == nil && isStored {
+		err = w.deleteReplacedObjects(ctx)
+	}
+	if err == nil {
+		w.cleanupManifest = w.committed
+	}
+	return err
+}
+
+// hasManifest reports whether the store has expected undamaged. That is true for the zero manifest.
+func (w *Writer) hasManifest(ctx context.Context, expected manifest) (bool, error) {
+	if expected.sequence == 0 {
+		return true, nil
+	}
+	stored, err := w.config.Reader.readManifestObject(ctx, w.formatManifestKey(expected.sequence))
+	if isLost(err) {
+		return false, nil
+	}
+	return err == nil && slices.Equal(keepLast(stored.epochs, 1), keepLast(expected.epochs, 1)), err
+}
+
+// deleteReplacedObjects deletes the manifests before cleanupManifest, and the temporary objects that only those refer to.
+func (w *Writer) deleteReplacedObjects(ctx context.Context) error {
 	referenced := map[string]bool{}
 	for _, log := range slices.Concat(w.cleanupManifest.logs, w.cleanupManifest.point.Logs) {
 		for _, piece := range log.pieces {
@@ -44,7 +74,6 @@ func (w *Writer) Clean(ctx context.Context) error {
 			return err
 		}
 	}
-	w.cleanupManifest = w.committed
 	return nil
 }
 

@@ -51,6 +51,28 @@ func (w *Writer) checkStore(ctx context.Context, next *manifest, archivedHistory
 	return isNewArchive, err
 }
 
+// checkUploadsStored fails unless the store with the committed manifest has the objects of uploads. While a filesystem is
+// unmounted, they are written to its mount point and read back from there, so the manifest must be checked first.
+func (w *Writer) checkUploadsStored(ctx context.Context, uploads []*logUpload) error {
+	key, err := w.config.Reader.findLatestManifest(ctx, w.directory)
+	switch {
+	case err != nil:
+		return err
+	case key == "":
+		return ErrMissing
+	case key != w.formatManifestKey(w.committed.sequence):
+		return ErrFenced
+	}
+	return w.runUploads(ctx, uploads, func(upload *logUpload, ctx context.Context) error {
+		for _, key := range upload.createdKeys {
+			if _, err := w.store.readRange(ctx, key, 0, 1); err != nil {
+				return describeObjectError(key, err)
+			}
+		}
+		return nil
+	})
+}
+
 // skipLostPrefix starts the catalog of a new archive after the events that only the lost one had. Its first entry
 // refers to the lost catalog, so a read of those events fails, and succeeds again if those objects are ever copied back.
 func (u *logUpload) skipLostPrefix(ctx context.Context) error {
@@ -62,7 +84,7 @@ func (u *logUpload) skipLostPrefix(ctx context.Context) error {
 	lost := Entry{Key: u.source.Inherited.lastKey, level: lostCatalogLevel}
 	lost.End = deleted
 	key := fmt.Sprintf("%s%s-%s-1-%d.lost", u.directory, u.findEpoch().formatSegmentPrefix(u.committed.sequence+1), u.source.Name, deleted.Position)
-	if err := u.store.createVerified(ctx, key+pageSuffix, encodePage([]Entry{lost})); err != nil {
+	if err := u.createObject(ctx, key+pageSuffix, encodePage([]Entry{lost})); err != nil {
 		return err
 	}
 	slog.Warn("the new archive lacks the events that only the lost one had", "log", u.source.Name, "last_lost_position", deleted.Position)

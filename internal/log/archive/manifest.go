@@ -123,6 +123,10 @@ func (r *Reader) loadManifest(ctx context.Context, directory string) (manifest, 
 	if err != nil || key == "" {
 		return manifest{}, err
 	}
+	return r.readManifestObject(ctx, key)
+}
+
+func (r *Reader) readManifestObject(ctx context.Context, key string) (manifest, error) {
 	data, err := r.store.read(ctx, key, 0)
 	if err != nil {
 		return manifest{}, err

@@ -30,6 +30,7 @@ type logUpload struct {
 	scan   *segmentScan
 	// checksTables is set once in each epoch.
 	checksTables bool
+	createdKeys  []string
 }
 
 // segmentScan has the whole blocks that are known to follow the last segment.
@@ -125,6 +126,11 @@ func (u *logUpload) encodeEvents(ctx context.Context, prefix string, copied *eve
 	return entry, content.Bytes(), err
 }
 
+func (u *logUpload) createObject(ctx context.Context, key string, data []byte) error {
+	u.createdKeys = append(u.createdKeys, key)
+	return u.store.createVerified(ctx, key, data)
+}
+
 func (u *logUpload) findEpoch() epoch { return u.committed.epochs[len(u.committed.epochs)-1] }
 
 func (u *logUpload) formatTemporaryPrefix() string {
@@ -148,10 +154,10 @@ func (u *logUpload) uploadSegment(ctx context.Context) error {
 		return err
 	}
 	encodedPage := encodePage(extendPage(page, segment))
-	if err := u.store.createVerified(ctx, segment.Key, appendPageCopy(content, encodedPage)); err != nil {
+	if err := u.createObject(ctx, segment.Key, appendPageCopy(content, encodedPage)); err != nil {
 		return err
 	}
-	if err := u.store.createVerified(ctx, segment.Key+pageSuffix, encodedPage); err != nil {
+	if err := u.createObject(ctx, segment.Key+pageSuffix, encodedPage); err != nil {
 		return err
 	}
 	catalog.End, catalog.lastKey = segment.End, segment.Key
@@ -192,5 +198,5 @@ func (u *logUpload) uploadPiece(ctx context.Context) error {
 		return err
 	}
 	u.log.pieces = append(slices.Clip(pieces), piece)
-	return u.store.createVerified(ctx, piece.Key, content)
+	return u.createObject(ctx, piece.Key, content)
 }

@@ -58,7 +58,7 @@ func (u *logUpload) prependTable(ctx context.Context, earlier table, later *tabl
 
 func (u *logUpload) uploadTable(ctx context.Context, uploaded *table, data []byte) error {
 	uploaded.key = fmt.Sprintf("%s-%s-%d-%d.streams", u.formatTemporaryPrefix(), u.source.Name, uploaded.after+1, uploaded.last)
-	return u.store.createVerified(ctx, uploaded.key, data)
+	return u.createObject(ctx, uploaded.key, data)
 }
 
 // repairTables rebuilds a bounded part of the tables that are lost.

@@ -74,6 +74,8 @@ type Writer struct {
 	// committed is the latest manifest, if hasEpoch is set.
 	committed manifest
 	hasEpoch  bool
+	// isManifestLost means that Clean has found committed missing or damaged, so an unchanged Snapshot is written again.
+	isManifestLost bool
 	// isNewArchive means that the store lacks earlier uploads, and has newArchiveKey.
 	isNewArchive bool
 	// scans has the progress of the search for the end of each log's next segment.
@@ -164,10 +166,14 @@ func checkContinuity(log Log, sources []Source) error {
 	return nil
 }
 
+func (w *Writer) formatManifestKey(sequence uint64) string {
+	return w.directory + manifestsDirectory + formatSequence(sequence)
+}
+
 // commitManifest commits next as the successor of the manifest with its sequence.
 func (w *Writer) commitManifest(ctx context.Context, next manifest) error {
 	next.sequence++
-	key := w.directory + manifestsDirectory + formatSequence(next.sequence)
+	key := w.formatManifestKey(next.sequence)
 	err := w.store.createVerified(ctx, key, next.encode())
 	switch {
 	case errors.Is(err, fs.ErrExist):
@@ -189,7 +195,7 @@ func (w *Writer) commitManifest(ctx context.Context, next manifest) error {
 		// The predecessor has vanished, so the objects that next refers to may have too.
 		return errors.Join(ErrMissing, w.store.delete(context.WithoutCancel(ctx), key))
 	}
-	w.committed = next
+	w.committed, w.isManifestLost = next, false
 	return nil
 }
 
@@ -223,10 +229,14 @@ func (w *Writer) uploadBatch(ctx context.Context, snapshot Snapshot) (isComplete
 		next.logs = append(next.logs, upload.log)
 	}
 	if isComplete {
-		if slices.EqualFunc(next.logs, next.point.Logs, func(a, b Log) bool { return a.End() == b.End() && a.Catalog.Equal(b.Catalog) }) && !snapshot.IsStateChanged(next.point.State) {
+		hasSameLogs := slices.EqualFunc(next.logs, next.point.Logs, func(a, b Log) bool { return a.End() == b.End() && a.Catalog.Equal(b.Catalog) })
+		if hasSameLogs && !w.isManifestLost && !snapshot.IsStateChanged(next.point.State) {
 			return true, nil
 		}
 		next.point = Point{State: snapshot.EncodeState(next.logs), Logs: next.logs}
+	}
+	if err := w.checkUploadsStored(ctx, uploads); err != nil {
+		return false, err
 	}
 	return isComplete, w.commitManifest(ctx, next)
 }

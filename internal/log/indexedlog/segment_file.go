@@ -165,7 +165,7 @@ func (r *Resources) OpenSegment(file io.ReaderAt, info SegmentInfo) (*SegmentFil
 	}
 	s.file.tail = tail
 	tableEnd := info.TailBytes - tableLengthBytes
-	tableStart := max(0, tableEnd-int64(binary.LittleEndian.Uint32(tail[tableEnd:])))
+	tableStart := max(0, computeTableStart(tail))
 	runEnd := s.file.tailOffset + tableStart
 	if err := s.decodeTable(tail[tableStart:tableEnd], runEnd); err != nil {
 		return nil, fmt.Errorf("block table of segment %v: %w", info.Range(), err)
@@ -178,6 +178,12 @@ func (r *Resources) OpenSegment(file io.ReaderAt, info SegmentInfo) (*SegmentFil
 		s.run = &run
 	}
 	return s, nil
+}
+
+// computeTableStart returns the offset of the block table in tail. It is negative if the stored length is damaged.
+func computeTableStart(tail []byte) int64 {
+	tableEnd := len(tail) - tableLengthBytes
+	return int64(tableEnd) - int64(binary.LittleEndian.Uint32(tail[tableEnd:]))
 }
 
 // decodeTable sets blocks, whose first item is the start of the segment.
@@ -248,6 +254,9 @@ func (s *SegmentFile) QueryIndex(request index.Request) (index.Response, error) 
 
 // Verify reads the whole file. It checks that the events produce the segment's chain hash, and the checksums of the index.
 func (s *SegmentFile) Verify() (err error) {
+	if computeTableStart(s.file.tail) < 0 {
+		return fmt.Errorf("%w: the length of the block table of segment %v exceeds its tail", bincodec.ErrCorrupt, s.info.Range())
+	}
 	var buffer []byte
 	end := s.info.After
 	for end.Position < s.info.End.Position {

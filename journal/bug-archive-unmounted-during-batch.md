@@ -1,0 +1,14 @@
+# A manifest referred to objects in an empty mount point
+
+**Found by** an independent model tester, by reading. A test that unmounts the store for each range of an upload's requests reproduced it.
+
+**Symptom.** A filesystem vanished and returned within one batch. The restore point then lacked objects, without an error.
+
+**Cause.** Each object was written to the mount point and read back from there. The manifest went to the filesystem, where its predecessor was present.
+
+**Fix.** Before the commit, the writer checks that its manifest is the latest, and then that each new object exists. In the other order, one outage can pass both checks.
+Two outages still can, if the second starts between those checks and ends before the commit.
+
+**Test.** `TestNoManifestRefersToObjectsThatWereWrittenToAnEmptyMountPoint`.
+
+**Cost.** One listing for each batch, and a read of one byte for each object.
