@@ -56,8 +56,7 @@ func (q *query) checkNewRequest(kind model.Kind, name string) error {
 	case err != nil || refusal != nil:
 		return cmp.Or(err, refusal)
 	case owner != q.config.Realm:
-		_, err = q.checkDelivery(owner)
-		return err
+		return q.checkOwner(kind, owner)
 	case job == nil && kind != model.KindTaint:
 		return q.confirmMissingJob(name)
 	case kind != model.KindTaint:
@@ -101,6 +100,19 @@ func (q *query) confirmMissingJob(name string) error {
 			return api.Errorf(api.CodeInvalidArgument, "%s", model.DescribeMissingJob(name))
 		}
 	}
+}
+
+// checkOwner leaves a want for a closed realm to the scheduler, which fails it.
+func (q *query) checkOwner(kind model.Kind, owner string) error {
+	topology, err := q.readTopology()
+	if err != nil {
+		return err
+	}
+	if kind != model.KindWant && topology.IsClosed(owner) {
+		return api.Errorf(api.CodeFailedPrecondition, "%s, so it would never act on the %s", model.DescribeClosedRealm(owner), kind)
+	}
+	_, err = topology.CheckDelivery(q.reader, q.config.Realm, owner)
+	return err
 }
 
 // checkDelivery is model.Topology.CheckDelivery for a request of the local realm.

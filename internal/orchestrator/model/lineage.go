@@ -35,6 +35,8 @@ type LineageCheck struct {
 	invalidatedRuns map[string]map[string]bool
 	// blockers has the results of findBlocker.
 	blockers map[api.Instance]string
+	// blockedRemoteInputs are the instances of other realms through which a built local instance is blocked.
+	blockedRemoteInputs []api.Instance
 	// searches has the calls of findBlocker that ended with an error.
 	searches map[api.Instance]*lineageSearch
 }
@@ -48,6 +50,8 @@ type lineageSearch struct {
 type lineageFrame struct {
 	instance        api.Instance
 	uncheckedInputs []api.Instance
+	// lastInput is the one that was checked last.
+	lastInput api.Instance
 }
 
 // NewLineageCheck returns a check against the taints that the State has now.
@@ -69,6 +73,9 @@ func (s *State) NewLineageCheck() *LineageCheck {
 
 // CountResults returns the count of cached results.
 func (c *LineageCheck) CountResults() int { return len(c.blockers) }
+
+// ListBlockedRemoteInputs returns the instances of other realms that have blocked a built local consumer. The caller must not modify the result.
+func (c *LineageCheck) ListBlockedRemoteInputs() []api.Instance { return c.blockedRemoteInputs }
 
 // CheckResolution returns why the partition name, whose inputs are built unless it is built
 // itself, can neither satisfy a want nor start a run yet. It returns "" if it can.
@@ -104,7 +111,7 @@ func (c *LineageCheck) findBlocker(reader Reader, root api.Instance) (string, er
 	}
 	search := c.searches[root]
 	if search == nil {
-		search = &lineageSearch{stack: []lineageFrame{{root, []api.Instance{root}}}, isVisited: map[api.Instance]bool{}}
+		search = &lineageSearch{stack: []lineageFrame{{instance: root, uncheckedInputs: []api.Instance{root}}}, isVisited: map[api.Instance]bool{}}
 		c.searches[root] = search
 	}
 	blocker, err := c.continueSearch(reader, search)
@@ -119,10 +126,14 @@ func (c *LineageCheck) continueSearch(reader Reader, search *lineageSearch) (blo
 		frame := &search.stack[len(search.stack)-1]
 		if blocker != "" || len(frame.uncheckedInputs) == 0 {
 			c.blockers[frame.instance] = blocker
+			if owner := partition.Realm(frame.lastInput.Partition); blocker != "" && partition.Realm(frame.instance.Partition) == c.realm && owner != "" && owner != c.realm {
+				c.blockedRemoteInputs = append(c.blockedRemoteInputs, frame.lastInput)
+			}
 			search.stack = search.stack[:len(search.stack)-1]
 			continue
 		}
 		input := frame.uncheckedInputs[0]
+		frame.lastInput = input
 		if cached, found := c.blockers[input]; found || search.isVisited[input] {
 			blocker, frame.uncheckedInputs = cached, frame.uncheckedInputs[1:]
 			continue

@@ -11,6 +11,8 @@ import (
 type Topology struct {
 	// Mirrored is sorted. Relayed are those of them without a direct link, which need not mirror the local realm.
 	Mirrored, Relayed []string
+	// Closed are the retired ones among Relayed. A retired realm that is connected still answers.
+	Closed []string
 	// Unindexed are those whose index is behind, so that a read of their streams would wait.
 	Unindexed []string
 	// Statuses is keyed by mirrored realm.
@@ -38,7 +40,19 @@ func NewTopology(status api.Status) Topology {
 	}
 	slices.Sort(topology.Mirrored)
 	topology.Relayed = slices.DeleteFunc(slices.Clone(topology.Mirrored), func(realm string) bool { return linked[realm] })
+	topology.Closed = slices.DeleteFunc(slices.Clone(topology.Relayed), func(realm string) bool { return !topology.Statuses[realm].Retired })
 	return topology
+}
+
+// IsClosed reports whether realm is among Closed.
+func (t Topology) IsClosed(realm string) bool {
+	_, found := slices.BinarySearch(t.Closed, realm)
+	return found
+}
+
+// DescribeClosedRealm returns why nothing waits for realm.
+func DescribeClosedRealm(realm string) string {
+	return FormatMessage("realm %q is retired and has no link to this one", realm)
 }
 
 // CheckDelivery returns CodeUnknownRealm or CodeFailedPrecondition if the realms local and owner do not mirror each other.

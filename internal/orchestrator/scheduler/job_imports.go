@@ -137,7 +137,7 @@ func (s *Scheduler) setTopology(topology model.Topology) {
 	if topology.FormatVersion != s.topology.FormatVersion {
 		clear(s.comparedCatalogs)
 	}
-	if !maps.EqualFunc(topology.Statuses, s.topology.Statuses, func(current, previous api.MirrorStatus) bool { return current.Retired == previous.Retired }) {
+	if !slices.Equal(topology.Closed, s.topology.Closed) || !maps.EqualFunc(topology.Statuses, s.topology.Statuses, func(current, previous api.MirrorStatus) bool { return current.Retired == previous.Retired }) {
 		s.hasJobChange = true
 	}
 	s.topology = topology

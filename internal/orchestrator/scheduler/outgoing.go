@@ -50,7 +50,7 @@ func (s *Scheduler) failUndeliverableWants(key model.Key, owner string) error {
 	}
 	isInContact := isRunning && now-timer.contactSeenAt < contactTimeout
 	hasExpired := isInContact && now-timer.startedAt >= deliveryTimeout
-	if hasExpired && s.failWantsOfOwner(key, owner, "so it has not received the want", func(want *model.Want) bool { return want.Position <= timer.position }) {
+	if hasExpired && s.failWantsOfOwner(key, owner, s.describeMissingMirror(owner, "so it has not received the want"), func(want *model.Want) bool { return want.Position <= timer.position }) {
 		return nil
 	}
 	if mirror := s.topology.Statuses[owner]; hasExpired && err == nil && mirror.Position >= mirror.SourcePosition {
@@ -71,15 +71,19 @@ func (s *Scheduler) failUndeliverableWants(key model.Key, owner string) error {
 // failWantsOfOwnerWithoutJobs fails the wants after whose creation owner had no declaration, and therefore no job.
 func (s *Scheduler) failWantsOfOwnerWithoutJobs(key model.Key, owner string) (found bool) {
 	mirror := s.topology.Statuses[owner]
-	return mirror.Position >= mirror.SourcePosition && s.failWantsOfOwner(key, owner, "or has not declared that because it has no job", func(want *model.Want) bool {
+	return mirror.Position >= mirror.SourcePosition && s.failWantsOfOwner(key, owner, s.describeMissingMirror(owner, "or has not declared that because it has no job"), func(want *model.Want) bool {
 		return mirror.LastContact.Sub(want.CreatedAt) > declarationDelay
 	})
 }
 
+func (s *Scheduler) describeMissingMirror(owner, detail string) string {
+	return model.FormatMessage("realm %q does not mirror realm %q, %s", owner, s.state.Realm, detail)
+}
+
 // failWantsOfOwner fails the selected wants, and reports whether there was one. It also cancels them, in case owner reads the outbox later.
-func (s *Scheduler) failWantsOfOwner(key model.Key, owner, detail string, isSelected func(*model.Want) bool) (found bool) {
+func (s *Scheduler) failWantsOfOwner(key model.Key, owner, message string, isSelected func(*model.Want) bool) (found bool) {
 	var batch *model.Batch
-	outcome := model.WantOutcome{State: api.WantFailed, Message: model.FormatMessage("realm %q does not mirror realm %q, %s", owner, s.state.Realm, detail)}
+	outcome := model.WantOutcome{State: api.WantFailed, Message: message}
 	for _, want := range model.SortByCreation(s.state.Wants) {
 		if batch != nil && batch.IsFull() {
 			break

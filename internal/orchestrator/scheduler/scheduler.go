@@ -165,6 +165,8 @@ type plan struct {
 	auditedCount   int
 	deliveryTimers map[string]deliveryTimer
 	barrier        taintBarrier
+	// retiredInputs has the instances for which taintConsumersOfRetiredRealms has created a taint.
+	retiredInputs map[api.Instance]bool
 	// remoteDeadlines has the IDs of the wants with a TTL for other realms' partitions.
 	remoteDeadlines keyedHeap[time.Time]
 	// loggedTaintConflict is the last repeated conflict of a taint that was logged.
@@ -261,6 +263,7 @@ func (s *Scheduler) planRound() {
 		s.publishOpenItems()
 		s.expireRegistrations()
 		s.announceDeadlines()
+		s.failWantsOfRetiredRealms()
 	}
 	s.planLeases()
 	s.planTaint()
@@ -272,6 +275,9 @@ func (s *Scheduler) planRound() {
 	s.planStaleInstances(isPollDue)
 	s.evaluateChanges()
 	s.planRuns()
+	if isPollDue {
+		s.taintConsumersOfRetiredRealms()
+	}
 	s.hasBacklog = s.hasBacklog || s.hasPendingPartitions() || s.dirty.Len()+s.decidedWants.Len()+s.barrier.unfinished.Len() > 0
 }
 
@@ -319,6 +325,7 @@ func (s *Scheduler) resetPlan(now time.Duration) {
 		timers:           keyedHeap[time.Time]{compare: time.Time.Compare},
 		leases:           leaseTracker{clockStart: now, needsScan: true},
 		comparedCatalogs: make(map[string]model.ImportCursor),
+		retiredInputs:    make(map[api.Instance]bool),
 		audits:           make(map[string]*audit),
 		deliveryTimers:   make(map[string]deliveryTimer),
 		remoteDeadlines:  keyedHeap[time.Time]{compare: time.Time.Compare},

@@ -174,8 +174,10 @@ func (s *Scheduler) resolveTarget(v *vertex, target *model.Target) (*candidate, 
 	if err != nil || len(resolution.Missing) > 0 {
 		return nil, err
 	}
-	if isBlocked, _, err := s.checkLineage(v.name, resolution); isBlocked || err != nil {
+	if isBlocked, _, err := s.checkLineage(v.name, resolution); err != nil {
 		return nil, err
+	} else if isBlocked {
+		return nil, s.failWantsWithRetiredInput(v.name, resolution.Inputs)
 	}
 	currentEnd, err := s.findCurrentEnd(v.name, resolution)
 	switch {

@@ -14,7 +14,7 @@ func (s *Scheduler) failUndeliveredRanges(key model.Key, owner string, position 
 	if err != nil {
 		return false, model.IgnoreDeleted(err)
 	}
-	reason := model.FormatMessage("realm %q does not mirror realm %q, and has no job", owner, s.state.Realm)
+	reason := s.describeMissingMirror(owner, "and has no job")
 	for _, event := range page.Events {
 		message, err := model.Decode[model.Message](event)
 		request := model.Request{Origin: s.state.Realm, ID: message.ID, Time: event.Time}
