@@ -19,7 +19,7 @@ const (
 	jobImportCheckInterval = 150 * time.Millisecond
 )
 
-// clientTaintTimeout bounds awaitClientTaints.
+// clientTaintTimeout bounds awaitClientTaints and awaitValidLineage.
 const clientTaintTimeout = 5 * time.Second
 
 // admitRequest refuses a want, taint or backfill that cannot be served, unless one with id was accepted before.
@@ -30,6 +30,9 @@ func (q *query) admitRequest(kind model.Kind, id, firstPartition string) error {
 	}
 	if refusal == nil && kind != model.KindTaint && partition.Realm(firstPartition) != q.config.Realm {
 		refusal = q.awaitClientTaints()
+		if refusal == nil && kind == model.KindWant {
+			refusal = q.awaitValidLineage(firstPartition)
+		}
 	}
 	if refusal == nil {
 		return nil

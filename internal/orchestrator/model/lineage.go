@@ -2,6 +2,7 @@ package model
 
 import (
 	"errors"
+	"maps"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
@@ -69,6 +70,17 @@ func (s *State) NewLineageCheck() *LineageCheck {
 		realm: s.Realm, lastTaintPosition: s.LastTaintPosition, isCascading: len(s.Taints) > 0, hasRemoteInputs: s.HasRemoteInputs,
 		taints: newOpenTaints(s), blockers: map[api.Instance]string{}, searches: map[api.Instance]*lineageSearch{},
 	}
+}
+
+// NewLineageCheckFor returns a check that omits the taints for owner, which applies those before a later request. It returns nil if no other taint is open.
+func (s *State) NewLineageCheckFor(owner string) *LineageCheck {
+	view := *s
+	view.OutgoingTaints = maps.Clone(s.OutgoingTaints)
+	maps.DeleteFunc(view.OutgoingTaints, func(_ string, taint *Taint) bool { return partition.Realm(taint.Partition) == owner })
+	if len(view.Taints)+len(view.OutgoingTaints) == 0 {
+		return nil
+	}
+	return view.NewLineageCheck()
 }
 
 // CountResults returns the count of cached results.
