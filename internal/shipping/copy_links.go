@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/link"
@@ -41,12 +42,12 @@ func (c *copySearch) runLink(carried *link.Link) {
 	slog.Debug("link of a restore closed", "remote_realm", carried.ID.Realm, "cause", err)
 }
 
-// findLink returns an open link to realm, or nil.
-func (c *copySearch) findLink(realm string) *link.Link {
+// findLink returns an open link to a node that has advertised found, or nil.
+func (c *copySearch) findLink(found api.LogCopy) *link.Link {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, carried := range slices.Backward(c.answers[realm]) {
-		if !carried.IsRetired() {
+	for _, carried := range slices.Backward(c.answers[found.Realm].links) {
+		if !carried.IsRetired() && findAdvertisedEnd(carried.Advertisement()) >= found.Position {
 			return carried
 		}
 	}
@@ -55,14 +56,20 @@ func (c *copySearch) findLink(realm string) *link.Link {
 
 // HandleChange implements link.Handler, as do the following methods.
 func (c *copySearch) HandleChange(carried *link.Link) {
-	if carried.Advertisement() == nil || carried.IsRetired() || c.isIgnored(carried.ID.Realm) {
+	advertisement := carried.Advertisement()
+	if advertisement == nil || carried.IsRetired() || c.isIgnored(carried.ID.Realm) {
 		return
 	}
 	defer c.changed.Broadcast()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	others := slices.DeleteFunc(c.answers[carried.ID.Realm], func(other *link.Link) bool { return other == carried || other.IsRetired() })
-	c.answers[carried.ID.Realm] = append(others, carried)
+	answer := c.answers[carried.ID.Realm]
+	others := slices.DeleteFunc(answer.links, func(other *link.Link) bool { return other == carried || other.IsRetired() })
+	answer.links, answer.hasQuorum = append(others, carried), answer.hasQuorum || advertisement.HasQuorum
+	if end := findAdvertisedEnd(advertisement); end >= answer.end {
+		answer.end, answer.isFiltered = end, advertisement.IsMirrorFiltered
+	}
+	c.answers[carried.ID.Realm] = answer
 }
 
 func (*copySearch) Advertise(*link.Link) plan.Advertisement { return plan.Advertisement{} }

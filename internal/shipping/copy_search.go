@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/link"
 	"github.com/kolvana/realmlog/internal/shipping/mirroring"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
 	"github.com/kolvana/realmlog/internal/store"
 )
 
@@ -35,9 +37,24 @@ type copySearch struct {
 	ctx     context.Context
 	changed notify.Broadcaster
 
-	mutex sync.Mutex
-	// answers has, by realm, the links that have received an advertisement. The last one has the newest.
-	answers map[string][]*link.Link
+	mutex   sync.Mutex
+	answers map[string]copyAnswer
+}
+
+// copyAnswer is what the nodes of one realm have advertised.
+type copyAnswer struct {
+	// links have received an advertisement. The last one has the newest.
+	links []*link.Link
+	// end is the highest of all advertisements, and isFiltered describes that copy.
+	end        api.Position
+	isFiltered bool
+	// hasQuorum is false while only nodes without a majority have answered. The others may have more.
+	hasQuorum bool
+}
+
+// findAdvertisedEnd allows for format version 1, which has no MirrorEnd and confirms events to any history.
+func findAdvertisedEnd(advertisement *plan.Advertisement) api.Position {
+	return max(advertisement.MirrorEnd, advertisement.Confirmed)
 }
 
 // SearchCopies implements store.CopySearchFunc. The realm must not be bootstrapped, and calls must not overlap.
@@ -49,12 +66,14 @@ func (s *Shipper) SearchCopies(ctx context.Context, request store.CopySearch) ([
 	defer dialers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	search := &copySearch{CopySearch: request, shipper: s, ctx: ctx, answers: map[string][]*link.Link{}}
+	search := &copySearch{CopySearch: request, shipper: s, ctx: ctx, answers: map[string]copyAnswer{}}
 	s.links.search.Store(search)
 	defer s.links.search.Store(nil)
 	search.dialUplinks(&dialers)
 
 	search.waitForAnswers()
+	// This list comes first, so that an answer that arrives during a transfer is not taken for one in copies.
+	unanswered := search.listUnanswered()
 	copies, end := search.listCopies(), request.Mark.Position
 	for index := range copies {
 		switch found := &copies[index]; {
@@ -67,7 +86,8 @@ func (s *Shipper) SearchCopies(ctx context.Context, request store.CopySearch) ([
 			}
 		}
 	}
-	for _, realm := range search.listUnanswered() {
+	for _, realm := range unanswered {
+		copies = slices.DeleteFunc(copies, func(found api.LogCopy) bool { return found.Realm == realm && found.State == api.CopyNotLonger })
 		copies = append(copies, api.LogCopy{Realm: realm, State: api.CopyNoAnswer})
 	}
 	return copies, ctx.Err()
@@ -83,27 +103,26 @@ func (c *copySearch) waitForAnswers() {
 	_ = c.changed.WaitUntil(ctx, func() bool { return knowsRealms && len(c.listUnanswered()) == 0 })
 }
 
-// listUnanswered returns, sorted, the realms without an answer that are uplinks, are in the backup or have dialed this process.
+// listUnanswered returns, sorted, the realms without an answer from a majority that are uplinks, are in the backup or have dialed this process.
 func (c *copySearch) listUnanswered() []string {
 	realms := slices.Concat(slices.DeleteFunc(slices.Clone(c.Origins), c.shipper.policy.IsRelayed), c.shipper.links.listRefusedRealms())
 	for _, uplink := range c.shipper.config.Uplinks {
 		realms = append(realms, uplink.Realm)
 	}
-	slices.Sort(realms)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.DeleteFunc(slices.Compact(realms), func(realm string) bool { return c.answers[realm] != nil || c.isIgnored(realm) })
+	realms = slices.AppendSeq(realms, maps.Keys(c.answers))
+	slices.Sort(realms)
+	return slices.DeleteFunc(slices.Compact(realms), func(realm string) bool { return c.answers[realm].hasQuorum || c.isIgnored(realm) })
 }
 
 // listCopies returns the advertised copies, longest first. Only a filtered one has a state.
 func (c *copySearch) listCopies() (copies []api.LogCopy) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for realm, links := range c.answers {
-		advertisement := links[len(links)-1].Advertisement()
-		// A realm of format version 1 has no MirrorEnd, and confirms events to any history.
-		found := api.LogCopy{Realm: realm, Position: max(advertisement.MirrorEnd, advertisement.Confirmed)}
-		if advertisement.IsMirrorFiltered {
+	for realm, answer := range c.answers {
+		found := api.LogCopy{Realm: realm, Position: answer.end}
+		if answer.isFiltered {
 			found.State = api.CopyFiltered
 		}
 		copies = append(copies, found)
@@ -138,7 +157,7 @@ func (c *copySearch) useCopy(found api.LogCopy) error {
 	}
 	for {
 		var carried *link.Link
-		if c.changed.WaitUntil(ctx, func() bool { carried = c.findLink(found.Realm); return carried != nil }) != nil {
+		if c.changed.WaitUntil(ctx, func() bool { carried = c.findLink(found); return carried != nil }) != nil {
 			return context.Cause(ctx)
 		}
 		stream, err := carried.OpenTransfer()

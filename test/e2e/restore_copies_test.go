@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -181,4 +182,27 @@ func TestMergedCursorAfterTheBackupIsRefusedAlthoughACopyExtendsTheLog(t *testin
 	// The 30 own events now precede the site's 10, so this cursor would skip some of them.
 	_, err := local.NewClient("hq").ReadEvents(t.Context(), api.ReadEventsRequest{After: merged[len(merged)-1].Cursor})
 	require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err))
+}
+
+func TestRestoreDoesNotTakeANodeWithoutAMajorityForItsRealm(t *testing.T) {
+	t.Parallel()
+	local, path := startBackedUpHeadquarters(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 3, HQNodes: 1}, ProxyPeers: true})
+	local.WaitForMirror("site-01", "hq")
+	local.PartitionPeers("site-01", "site-01-3")
+	local.WaitForStatus("site-01-3", func(status api.Status) bool {
+		return !slices.ContainsFunc(status.Members, func(member api.Member) bool { return member.Serving })
+	})
+	local.appendEvents("hq", 100)
+	end := local.FetchStatus("hq-1").Position
+	local.WaitForStatus("site-01-1", func(status api.Status) bool { return len(status.Mirrors) > 0 && status.Mirrors[0].Position >= end })
+	local.Stop("site-01-1", "site-01-2")
+	local.replaceAllDisks("hq")
+
+	copies := local.runRestore("hq", path, "--dry-run").Copies
+	require.Contains(t, copies, api.LogCopy{Realm: "site-01", State: api.CopyNoAnswer})
+	require.False(t, slices.ContainsFunc(copies, func(found api.LogCopy) bool { return found.State == api.CopyNotLonger }))
+
+	local.Restart("site-01-1", "site-01-2")
+	local.WaitForReady("site-01-1", "site-01-2")
+	require.GreaterOrEqual(t, local.runRestore("hq", path, "--yes").ParentPosition, end)
 }

@@ -240,11 +240,13 @@ func (l *Log) Drop(positions Range) error {
 // Fill copies leading blocks of positions from the Remote into one new segment
 // file, verifies their chain hashes, and returns their range. positions must be
 // absent and consist of whole blocks. Unless it is nil, pace is called after each request.
-func (l *Log) Fill(positions Range, pace func(byteCount int) error) (Range, error) {
+// If the committed mark previous directly precedes positions, the Remote need not have any earlier event.
+func (l *Log) Fill(previous event.Mark, positions Range, pace func(byteCount int) error) (_ Range, err error) {
 	generation := l.state.Load().generation
-	previous, err := l.MarkAt(positions.First - 1)
-	if err != nil {
-		return Range{}, err
+	if previous.Position+1 != positions.First || l.HasLocalMark(previous.Position) {
+		if previous, err = l.MarkAt(positions.First - 1); err != nil {
+			return Range{}, err
+		}
 	}
 	data, index, end, err := l.fetchSegmentFile(previous, positions.Last, pace)
 	if err != nil {

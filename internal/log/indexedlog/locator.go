@@ -165,9 +165,9 @@ func (l *Log) Drop(positions eventlog.Range) error {
 }
 
 // Fill is eventlog.Log.Fill. The blocks are indexed by ImportIndexRun, by Maintain or by the first query.
-func (l *Log) Fill(positions eventlog.Range, pace func(byteCount int) error) (eventlog.Range, error) {
+func (l *Log) Fill(previous event.Mark, positions eventlog.Range, pace func(byteCount int) error) (eventlog.Range, error) {
 	defer l.reconcileIndex()
-	return l.Log.Fill(positions, pace)
+	return l.Log.Fill(previous, positions, pace)
 }
 
 func (l *Log) reconcileIndex() {

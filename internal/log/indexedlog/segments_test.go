@@ -14,6 +14,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/index"
 )
@@ -139,7 +140,7 @@ func (f *fixture) runSparseOperation(origin *fixture) {
 	case operation == 2 && len(absent) > 0:
 		positions := drawItem(f.random, absent)
 		positions.First = f.findBoundary(int(positions.First)-1+f.random.IntN(int(positions.Last-positions.First))) + 1
-		filled, err := f.log.Fill(positions, nil)
+		filled, err := f.log.Fill(event.Mark{}, positions, nil)
 		require.NoError(f.t, err)
 		require.True(f.t, f.log.IsLocal(filled))
 	case operation == 3 && f.log.HasLocalMark(earlier):

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 )
 
@@ -60,7 +61,7 @@ func TestSparseLogMatchesModelDuringDeletionsAndFills(t *testing.T) {
 // fillAndMaintain ignores errors, because a concurrent deletion may refuse either step.
 func (f *fixture) fillAndMaintain() {
 	if absent := f.log.ListAbsent(); len(absent) > 0 {
-		_, _ = f.log.Fill(drawItem(f.random, absent), nil)
+		_, _ = f.log.Fill(event.Mark{}, drawItem(f.random, absent), nil)
 	}
 	_, _ = f.log.Maintain()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/placement"
 	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/objectstore"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
@@ -33,7 +34,8 @@ func (r *archivedRealm) openNode(fs vfs.FS) {
 	peer, resources := r.Node, indexedlog.NewResources(indexedlog.ResourceOptions{SegmentBytes: 1})
 	r.fs, r.Node = fs, machinetest.Open(r.t, machine.Config{
 		FS: fs, Realm: "hq", Resources: resources,
-		Archive: archive.NewReader(r.t.Context(), archive.ReaderConfig{Store: r.objects, Resources: resources, CacheBytes: 1 << 20}),
+		Archive:   archive.NewReader(r.t.Context(), archive.ReaderConfig{Store: r.objects, Resources: resources, CacheBytes: 1 << 20}),
+		CallPeers: func(_ placement.Copyset, request []byte) ([]byte, error) { return peer.ServeSegmentRequest(request) },
 		Fetch: func(_ context.Context, name string, sink transfer.Sink, target event.Mark) error {
 			log, err := peer.FindLog(name)
 			require.NoError(r.t, err)
@@ -263,4 +265,31 @@ func TestNewArchiveStartsAfterADeletion(t *testing.T) {
 		}
 	}
 	require.Len(t, r.Replay(api.ReadEventsRequest{Realm: "site"}), 3000, "the segments of the lost archive were copied back")
+}
+
+func TestSegmentAfterTheReleasedPrefixIsCopiedWhileTheArchiveIsUnreachable(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.mirrorAndDelete(1200)
+	r.Mirror(r.site, 3000)
+	command, err := r.View().PlanCopysetChanges([]machine.CopysetChange{{Origin: "site", Epoch: 1, Nodes: []string{"", "b", "c"}}})
+	require.NoError(t, err)
+	r.Commit(command)
+	origin, _ := r.View().Origin("site")
+	watermark := r.site.NewWatermark(origin, 3000)
+	watermark.Epoch = origin.Placement.Epoch
+	r.Commit(machine.EncodeWatermarks([]machine.Watermark{watermark}))
+
+	peer := r.Node
+	r.openNode(vfs.NewMemory())
+	require.NoError(t, r.Install(t.Context(), peer.SaveCheckpoint()))
+	r.Receive(r.site, 3000)
+	r.objects.Intercept = func(_, key string, _ func() error) error { return errors.New("unreachable: " + key) }
+	history := &r.View().Histories()[0]
+	missing, err := r.ListMissingSegments(history)
+	require.NoError(t, err)
+	require.Len(t, missing, 1)
+	for isComplete := false; !isComplete; {
+		isComplete, err = r.FillSegment(history, missing[0])
+		require.NoError(t, err)
+	}
 }

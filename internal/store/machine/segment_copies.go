@@ -80,7 +80,7 @@ func (m *Machine) FillSegment(history *History, segment placement.Segment) (isCo
 	positions := findSegmentRange(segment)
 	for _, absent := range log.ListAbsent() {
 		if missing := (eventlog.Range{First: max(absent.First, positions.First), Last: min(absent.Last, positions.Last)}); missing.First <= missing.Last {
-			_, err = log.Fill(missing, m.config.PaceRepair)
+			_, err = log.Fill(segment.After, missing, m.config.PaceRepair)
 			break
 		}
 	}
