@@ -1,6 +1,7 @@
 package shipping
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"net"
@@ -45,7 +46,7 @@ func startRealm(t *testing.T, config Config, wrapSocket func(net.Conn) net.Conn)
 		return conn, err
 	}
 	config.Node, config.Peers, config.Links, config.AcceptsLinks = identity.Node, &transport.Endpoint{Local: identity}, links, true
-	config.FS, config.Directory = vfs.NewMemory(), "/data"
+	config.FS, config.Directory = cmp.Or[vfs.FS](config.FS, vfs.NewMemory()), "/data"
 	config.Store, err = store.Open(store.Config{
 		FS: config.FS, Directory: config.Directory, Realm: config.Realm, Node: config.Node, Network: config.Peers,
 		Members: []api.Member{{Name: config.Node, PeerAddress: listener.Addr().String()}},

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/budget"
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
@@ -23,6 +24,8 @@ const (
 	minForwardBytesPerSecond = 16 << 10
 	// replacementTimeout is how long the report of a link may follow the end of the one that it replaces.
 	replacementTimeout = 200 * time.Millisecond
+	// lostRouteTimeout is as long as a replaced link waits for the answers to its appends.
+	lostRouteTimeout = 3 * time.Second
 )
 
 // forwardResponse is the JSON answer to a plan.ForwardRequest.
@@ -172,7 +175,11 @@ func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.F
 	var message []byte
 	err := fmt.Errorf("%w: the link has closed", mux.ErrNotSent)
 	if node != f.config.Node {
-		message, err = f.peers.callPeer(ctx, node, kindForward, request.Encode(f.store.FormatVersion()), maxForwardMessageBytes)
+		callCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		watch := time.AfterFunc(lostRouteTimeout/2, func() { f.cancelWithoutRoute(callCtx, cancel, node, request.Link) })
+		defer watch.Stop()
+		message, err = f.peers.callPeer(callCtx, node, kindForward, request.Encode(f.store.FormatVersion()), maxForwardMessageBytes)
 	} else if carried := f.links.findLink(request.Link); carried != nil {
 		message, err = carried.Forward(ctx, request.Encode(carried.Format), maxForwardMessageBytes)
 	}
@@ -189,6 +196,17 @@ func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.F
 		return forwardResponse{Error: api.Errorf(api.CodeOutcomeUnknown, "the append was sent toward realm %q, but no answer arrived (%v); retry with the same event IDs", request.Owner(), err)}
 	}
 	return response
+}
+
+// cancelWithoutRoute calls cancel lostRouteTimeout after the link id of node has ceased to be a route.
+// A node that receives nothing from its peers still sends them its reports, so the session of a call to it does not end.
+func (f *forwarder) cancelWithoutRoute(ctx context.Context, cancel context.CancelFunc, node string, id plan.LinkID) {
+	hasRoute := func() bool { return f.view.Load().CanForwardThrough(node, id) }
+	for f.viewChanged.WaitUntil(ctx, func() bool { return !hasRoute() }) == nil && notify.Sleep(ctx, lostRouteTimeout) == nil {
+		if !hasRoute() {
+			cancel()
+		}
+	}
 }
 
 // servePeer sends a peer's request over a link of this node, or routes one without a link.

@@ -163,8 +163,12 @@ func (p *peerSet) servePeer(ctx context.Context, conn *transport.Conn) {
 }
 
 func (p *peerSet) sendGossip(ctx context.Context, stream *mux.Stream) {
+	var paddedAt time.Time
 	_ = p.gossipChanged.WaitUntil(ctx, func() (failed bool) {
 		message := p.gossip.Load()
+		if message != nil && time.Since(paddedAt) >= plan.ReportInterval {
+			message, paddedAt = new(plan.PadGossip(*message)), time.Now()
+		}
 		return message != nil && stream.WriteMessage(*message) != nil
 	})
 }

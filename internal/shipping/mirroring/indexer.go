@@ -69,6 +69,8 @@ type mirrorSink struct {
 }
 
 func (s mirrorSink) AppendBlock(raw []byte, verifyChain bool) error {
+	s.mirror.writeStart.Store(new(time.Now()))
+	defer s.mirror.writeStart.Store(nil)
 	switch unindexedCount := s.CountUnindexed(); {
 	case s.mirror.AwaitsIndex.Load():
 	case unindexedCount > maxUnindexedEvents:

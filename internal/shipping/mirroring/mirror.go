@@ -2,6 +2,7 @@ package mirroring
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,19 @@ type Mirror struct {
 	indexDue chan struct{}
 	// cancelAttempt is set before the attempt reads its source.
 	cancelAttempt atomic.Pointer[context.CancelFunc]
+	// writeStart and syncStart are the starts of the write and the sync in progress, or nil.
+	writeStart, syncStart atomic.Pointer[time.Time]
+}
+
+// writeStallTimeout is how long a write or a sync may take on a working disk.
+const writeStallTimeout = 5 * time.Second
+
+// HasStalledWrite reports whether a write to a mirror hangs. Nothing else shows that in a realm that commits only watermarks.
+func (s *Set) HasStalledWrite(now time.Time) bool {
+	isOverdue := func(start *time.Time) bool { return start != nil && now.Sub(*start) >= writeStallTimeout }
+	return slices.ContainsFunc(s.List(), func(mirror *Mirror) bool {
+		return isOverdue(mirror.writeStart.Load()) || isOverdue(mirror.syncStart.Load())
+	})
 }
 
 func (m *Mirror) interruptWriter() {
@@ -50,6 +64,8 @@ func (m *Mirror) assignSource(now time.Time, view *plan.View, enabled bool) {
 func (m *Mirror) requestSync() { notify.Signal(m.set.syncDue) }
 
 func (m *Mirror) syncLog() error {
+	m.syncStart.Store(new(time.Now()))
+	defer m.syncStart.Store(nil)
 	isBlocked, err := m.Sync(time.Now)
 	if isBlocked {
 		time.AfterFunc(replica.MaxRetryDelay, m.requestSync)

@@ -24,7 +24,7 @@ type NodeState struct {
 	Confirmed, HasLeader bool
 	// Writable is false while the node cannot write its mirrors.
 	Writable bool
-	// IsStalled is true while the node refuses proposals because of its disk.
+	// IsStalled is true while the node refuses proposals because of its disk, or a write to a mirror hangs.
 	IsStalled bool
 	Origins   []Origin
 	Members   []api.Member
@@ -66,22 +66,37 @@ func (h *Health) Update(now time.Time, state NodeState, local *Report, peers []*
 	h.isCaughtUp = h.isCaughtUp || h.confirmed && local.Holds(AdoptGenerations(h.bootOrigins, state.Origins))
 	h.updateTarget(now, local, peers)
 
-	local.HasQuorum = state.Confirmed && (state.HasLeader || now.Sub(h.leaderlessSince) < leaderlessTimeout)
 	local.CaughtUp, local.IsFull = h.isCaughtUp, !state.Writable
 	for _, member := range state.Members {
 		if member.Name != local.Node && !slices.ContainsFunc(peers, func(peer *Report) bool { return peer.Node == member.Name }) {
 			local.Unreachable = append(local.Unreachable, member.Name)
 		}
 	}
+	// Small messages can keep a node in Raft although it gets no report. It then dials a link of its own, which must count as degraded.
+	local.HasQuorum = state.Confirmed && (state.HasLeader || now.Sub(h.leaderlessSince) < leaderlessTimeout) && hasMajorityWithout(state.Members, local.Unreachable)
 	// If no node has caught up, only a link can supply what is missing.
 	isPeerCaughtUp := slices.ContainsFunc(peers, func(peer *Report) bool { return peer.CaughtUp })
 	local.Eligible = local.HasQuorum && state.Writable && (h.isCaughtUp || !isPeerCaughtUp) && now.Sub(h.targetTime) < applyTimeout
 	if h.detectUnspreadMirror(now, state, local, peers) || state.IsStalled {
 		h.stalledAt = now
 	}
-	// A receiver proposes its watermarks, for which it needs the reports of a majority.
-	seesMajority := len(local.Unreachable) == 0 || NewQuorum(state.Members, nil, nil).hasMajorityOf(func(voter string) bool { return !slices.Contains(local.Unreachable, voter) })
-	local.Eligible = local.Eligible && seesMajority && now.Sub(h.stalledAt) >= stallAvoidanceTime
+	// A receiver proposes its watermarks, for which a majority must copy from it and report back.
+	disconnected := slices.Concat(local.Unreachable, listDeafPeers(local.Node, peers))
+	local.Eligible = local.Eligible && hasMajorityWithout(state.Members, disconnected) && now.Sub(h.stalledAt) >= stallAvoidanceTime
+}
+
+func hasMajorityWithout(members []api.Member, excluded []string) bool {
+	return len(excluded) == 0 || NewQuorum(members, nil, nil).hasMajorityOf(func(voter string) bool { return !slices.Contains(excluded, voter) })
+}
+
+// listDeafPeers returns the nodes of reports that lack the reports of node.
+func listDeafPeers(node string, reports []*Report) (peers []string) {
+	for _, report := range reports {
+		if slices.Contains(report.Unreachable, node) {
+			peers = append(peers, report.Node)
+		}
+	}
+	return peers
 }
 
 // detectUnspreadMirror reports whether the peers that should copy an origin from this node have made no progress for spreadTimeout.

@@ -100,6 +100,13 @@ func (v *View) FindForwardLink(realm string) (best CarriedLink, found bool) {
 	return best, found
 }
 
+// CanForwardThrough reports whether node has a majority and, unless id is zero, still carries the link id to a node that has one.
+func (v *View) CanForwardThrough(node string, id LinkID) bool {
+	report := v.FindReport(node)
+	return report != nil && report.HasQuorum &&
+		(id == LinkID{} || slices.ContainsFunc(report.Links, func(link LinkReport) bool { return link.LinkID == id && !link.Degraded }))
+}
+
 // Refusals picks the answer for an append that no route has delivered.
 type Refusals struct {
 	best *api.Error

@@ -32,7 +32,21 @@ func (s Source) String() string {
 // The primary, or without one the node with the best offer, is the origin's receiver. It first copies what
 // any peer has, so that no event crosses a link twice, and then takes the link.
 // The other nodes follow it. Without a receiver, the longest copy spreads.
+//
+// A peer that does not hear this node probably gets no request from it either, so it is the last choice.
 func (v *View) ChooseSource(origin Origin, current Source, failed []Source) Source {
+	avoided := slices.Clip(failed)
+	for _, peer := range listDeafPeers(v.Local.Node, v.Reports) {
+		avoided = append(avoided, Source{Peer: peer})
+	}
+	source := v.chooseSourceExcept(origin, current, avoided)
+	if source == (Source{}) && len(avoided) > len(failed) {
+		return v.chooseSourceExcept(origin, current, failed)
+	}
+	return source
+}
+
+func (v *View) chooseSourceExcept(origin Origin, current Source, failed []Source) Source {
 	offer, offered := v.bestOffers[origin.Realm]
 	receiver, nodes := Source{}, origin.Placement.Target().Nodes
 	switch {

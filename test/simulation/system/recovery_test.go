@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/shipping/plan"
@@ -125,7 +126,18 @@ func TestDamagedBlockAcrossTheWatermarkIsFetchedAgainWhileCutOff(t *testing.T) {
 }
 
 func TestAMajorityOfSalvagesHasEveryAcknowledgedAppend(t *testing.T) {
-	f, site := bootstrapSite(t, *simulation.FirstSeed, 3)
+	// Whether a node has stored the commit of the append depends on the seed. Most seeds need the uncommitted entries of a majority.
+	maxUncommittedCount := 0
+	for offset := range uint64(10) {
+		committedCount, uncommittedCount := countSalvagesWithTheLastAppend(t, *simulation.FirstSeed+offset)
+		require.GreaterOrEqual(t, committedCount+uncommittedCount, 2)
+		maxUncommittedCount = max(maxUncommittedCount, uncommittedCount)
+	}
+	require.GreaterOrEqual(t, maxUncommittedCount, 2)
+}
+
+func countSalvagesWithTheLastAppend(t *testing.T, seed uint64) (committedCount, uncommittedCount int) {
+	f, site := bootstrapSite(t, seed, 3)
 	site.requireAppend(0)
 	appends, isAcknowledged := site.newAppend(0), false
 	site.retryAppend(appends, func(err error) { isAcknowledged = err == nil })
@@ -133,7 +145,6 @@ func TestAMajorityOfSalvagesHasEveryAcknowledgedAppend(t *testing.T) {
 	for _, node := range site.Nodes {
 		node.CutPower()
 	}
-	completeCount := 0
 	for _, node := range site.Nodes {
 		node.Start()
 		f.RunFor(time.Second)
@@ -141,11 +152,15 @@ func TestAMajorityOfSalvagesHasEveryAcknowledgedAppend(t *testing.T) {
 		node.Step(func(c *core.Core) {
 			uncommitted, err := view.ListUncommittedEvents(view.Position(), c.ListUnappliedEntries())
 			require.NoError(t, err)
+			committed, err := view.ReadEvents(api.ReadEventsRequest{Realm: site.name, Backward: true, Limit: 1, Stale: true})
+			require.NoError(t, err)
 			if count := len(uncommitted); count > 0 && uncommitted[count-1].ID == appends[0].Events[0].ID {
-				completeCount++
+				uncommittedCount++
+			} else if len(committed.Events) > 0 && committed.Events[0].ID == appends[0].Events[0].ID {
+				committedCount++
 			}
 		})
 		node.Kill()
 	}
-	require.GreaterOrEqual(t, completeCount, 2)
+	return committedCount, uncommittedCount
 }

@@ -1,0 +1,39 @@
+# Half-connected nodes stopped shipping and forwarding
+
+The lasting faults of the fault suite found the first two, and an independent model tester the others. In each, a majority was healthy and the status said `connected`.
+
+## A forwarded append waited 30 s for a node that heard no peer
+
+That node still sent its reports, so the session stayed open. The unanswered calls then filled the Go client's window, and it sent nothing more.
+A call to a peer now ends with `outcome_unknown` 3 s after its link has ceased to be a route. Ending it when the peer lists this node as unreachable would be faster,
+but would end every call of a node that can only open connections and not accept them.
+
+## Nodes that heard no peer were chosen as sources
+
+They dialed links of their own, so they had the longest copies. The healthy link node tried two of them in turn, for the whole fault.
+A peer that does not hear this node is now the last choice, after the link.
+
+## A node that lost large messages stopped a placed mirror
+
+The earlier fix covered only mirrors that are not placed. The planner blamed the two healthy followers of a faulty primary, and a transfer through the link's node had no timeout.
+
+Two designs were worked out and dropped. Blaming the primary after three followers have failed does not move the link. A timeout on the watermark cannot tell this fault from one large block on a slow uplink.
+Instead, a node pads one report a second to 9,000 bytes. A path that loses large packets then loses the reports, and every rule for unreachable peers applies.
+A node that a majority does not hear is not eligible for a link. One that hears no majority has no quorum, so the link that it dials does not displace the working one.
+
+## A node with a hung disk kept the link
+
+Only a pending write of the WAL showed a stalled disk. A realm that commits only watermarks has none once its receiver hangs. A write or sync of a mirror that takes 5 s now counts too.
+The first version timed only the append, but a live tail is written by the sync.
+
+## Tests
+
+`TestPeerThatDoesNotHearThisNodeIsItsLastSource`, `TestNodeNeedsToExchangeReportsWithAMajority`, `TestPaddedGossipFillsAJumboFrameAndDecodesUnchanged` and `TestNodeWhoseMirrorWriteHangsIsNotEligible`.
+The lasting faults `inbound_partition` and `lost_large_messages` failed before on real processes, and so did the tester's scripts.
+
+## Cost
+
+9 kB/s from each node to each peer, none of it on an uplink. A realm in which every peer connection loses large packets no longer ships small events either.
+
+The change shifted the timing of `TestAMajorityOfSalvagesHasEveryAcknowledgedAppend`, which then failed. It counted an append only among a node's uncommitted entries, and not in its
+committed log, so it also failed on 17 of 200 seeds without the change. It now counts both on ten seeds, and still requires a seed on which a majority has the append only uncommitted.
