@@ -43,6 +43,8 @@ type savedCursor struct {
 	Since time.Time `json:"since,omitzero"`
 	// ScanStart is the After and the Token of the run that has saved Token without a cursor. A run with another start ignores that token.
 	ScanStart string `json:"scan_start,omitempty"`
+	// ReadPrefixes are those that the user could read at the start of the run; see listReadPrefixes.
+	ReadPrefixes []string `json:"read_prefixes,omitempty"`
 }
 
 // saveMetadata is the metadata of a cursor event.
@@ -146,7 +148,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 		saved: savedCursor{
 			processedEvent: processedEvent{Cursor: request.After}, Realm: request.Realm, Since: request.Filter.Since,
 			StreamPrefix: request.Filter.StreamPrefix, Types: slices.Sorted(slices.Values(request.Filter.Types)),
-			Origins: slices.Sorted(slices.Values(request.Filter.Origins)),
+			Origins: slices.Sorted(slices.Values(request.Filter.Origins)), ReadPrefixes: listReadPrefixes(status),
 		},
 		saverStopped: make(chan struct{}),
 	}
@@ -207,6 +209,12 @@ func (c *Consumer) loadCursor(ctx context.Context) error {
 		return api.Errorf(api.CodeFailedPrecondition, "the cursor in %q is for realm %q, origins %q, stream prefix %q and types %q; select the same events or use another consumer name",
 			c.stream, stored.Realm, stored.Origins, stored.StreamPrefix, stored.Types)
 	}
+	if (stored.Cursor > 0 || stored.Token != "") && stored.hasSameSelection(c.saved) {
+		if err := c.checkGrants(stored, c.saved.ReadPrefixes); err != nil {
+			return err
+		}
+	}
+	stored.ReadPrefixes = c.saved.ReadPrefixes
 	c.version, c.history = last.version, last.latest
 	if last.version == api.NoStream {
 		stored = c.buildInitialSave()
@@ -359,12 +367,15 @@ func (c *Consumer) appendSave(ctx context.Context, save pendingSave) error {
 	if err != nil {
 		return err
 	}
+	status, err := c.store.Status(ctx)
+	if err == nil {
+		err = c.checkGrants(c.saved, listReadPrefixes(status))
+	}
+	if err != nil {
+		return err
+	}
 	var metadata []byte
-	if !c.opened.CreatedAt.IsZero() && !save.isScan {
-		status, err := c.store.Status(ctx)
-		if err != nil {
-			return err
-		}
+	if !status.Clock.Time.IsZero() && !save.isScan {
 		// A retry may differ in its metadata.
 		metadata, _ = json.Marshal(newSaveMetadata(status)) // A realm time is valid.
 	}

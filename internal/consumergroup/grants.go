@@ -10,15 +10,20 @@ import (
 // checkGrants refuses a user who cannot read everything that the first member could. A replay omits
 // unreadable events, so that member would move the tokens of its shards past events that nobody has received.
 func (g *group) checkGrants(settings *api.GroupSettings) error {
-	if len(g.status.ReadPrefixes) == 0 {
-		return nil
-	}
-	for _, required := range listRequiredPrefixes(settings) {
-		if !slices.ContainsFunc(g.status.ReadPrefixes, func(granted string) bool { return strings.HasPrefix(required, granted) }) {
-			return api.Errorf(api.CodePermissionDenied, "group %q receives streams with the prefix %q, for which this user lacks a read grant", g.name, required)
-		}
+	if missing, isMissing := FindMissingGrant(settings, g.status.ReadPrefixes); isMissing {
+		return api.Errorf(api.CodePermissionDenied, "group %q receives streams with the prefix %q, for which this user lacks a read grant", g.name, missing)
 	}
 	return nil
+}
+
+// FindMissingGrant returns a prefix that settings select and readPrefixes, as in api.Status, do not cover.
+func FindMissingGrant(settings *api.GroupSettings, readPrefixes []string) (prefix string, isMissing bool) {
+	for _, required := range listRequiredPrefixes(settings) {
+		if len(readPrefixes) > 0 && !slices.ContainsFunc(readPrefixes, func(granted string) bool { return strings.HasPrefix(required, granted) }) {
+			return required, true
+		}
+	}
+	return "", false
 }
 
 // listRequiredPrefixes returns what the filter selects of settings.ReadPrefixes, apart from the state of consumers.
