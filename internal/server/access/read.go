@@ -31,7 +31,13 @@ func (b backend) ReadEvents(ctx context.Context, request api.ReadEventsRequest) 
 		request.Filter.StreamPrefix = max(realm+"/", requestedPrefix)
 		page, err = b.inner.ReadEvents(ctx, request)
 	}
-	page.Events = slices.DeleteFunc(slices.Clone(page.Events), func(event api.Event) bool { return !principal.Allows(auth.RoleRead, event.Stream) })
+	page.Events = slices.DeleteFunc(slices.Clone(page.Events), func(event api.Event) bool {
+		// The events in the archive of a fork have the name of their origin, and its grants that of the archive.
+		if realm, name := api.SplitStream(event.Stream); request.Realm != "" && realm != request.Realm {
+			return !principal.Allows(auth.RoleRead, request.Realm+"/"+name)
+		}
+		return !principal.Allows(auth.RoleRead, event.Stream)
+	})
 	return page, err
 }
 

@@ -93,6 +93,9 @@ func (v *View) openPlannedSource(request *replay.FetchRequest) (source, error) {
 	if found.name != found.realm && !request.Grants.AllowsAll(found.name+"/") {
 		return found, api.Errorf(api.CodePermissionDenied, "the blocks of archive %q need a grant for all of it", found.name)
 	}
+	if found.name != found.realm {
+		request.Grants = nil // The events of an archive have the name of their origin, which need not be granted.
+	}
 	if request.Last > found.readable {
 		return found, api.Errorf(api.CodeUnavailable, "this node has realm %q up to position %d, not %d", found.name, found.readable, request.Last)
 	}

@@ -100,7 +100,7 @@ func (p *planner) planRealm() error {
 	if err == nil {
 		err = p.selectWindow(r.request.After, api.Cursor(r.found.committed), r.cursors)
 	}
-	if err != nil || p.window.isEmpty() || !r.request.Filter.SelectsRealm(r.found.realm) || !p.request.Grants.AllowsAny(r.found.realm+"/") {
+	if err != nil || p.window.isEmpty() || !r.request.Filter.SelectsRealm(r.found.realm) || !p.request.Grants.AllowsAny(r.found.name+"/") {
 		return err
 	}
 	first := api.Position(p.window.after + 1)
