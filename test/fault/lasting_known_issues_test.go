@@ -19,20 +19,6 @@ func findLastingInterruption(t *testing.T, faultName string, nodeIndexes []int, 
 	return err != nil && regexp.MustCompile(probePattern+`: no success from \d\.\d s to 30\.0 s`).MatchString(err.Error())
 }
 
-func TestKnownIssueForwardingStopsForAClientAfterTheLinkNodeIsCutOffFromItsPeers(t *testing.T) {
-	t.Parallel()
-	isInterrupted := findLastingInterruption(t, "inbound_partition", []int{1}, fleet.HQ, fleet.FormatSiteName(1), `forwarding from hq-\d`)
-	knownissue.ExpectFailure(t, !isInterrupted, "a Go client forwards no append for 30 s, although the link has moved")
-}
-
-func TestKnownIssueNodesThatHearNoPeerStopTheMirrorsOfASite(t *testing.T) {
-	t.Parallel()
-	// The bug depends on which nodes dial first, so a run may miss it.
-	if findLastingInterruption(t, "inbound_partition", []int{0, 1}, fleet.FormatSiteName(1), fleet.HQ, `shipping to site-01-\d`) {
-		knownissue.ExpectFailure(t, false, "the healthy majority of a site receives no event of headquarters")
-	}
-}
-
 func TestKnownIssueLinkNodeWithoutInodesStopsTheMirrors(t *testing.T) {
 	t.Parallel()
 	if output, err := exec.Command("unshare", "-rm", "mount", "-t", "tmpfs", "tmpfs", t.TempDir()).CombinedOutput(); err != nil {

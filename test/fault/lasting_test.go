@@ -46,6 +46,8 @@ var defaultLastingCases = []string{
 	"stalled_disk/leader_and_link_node/hq",
 	"outbound_partition/leader/site-01",
 	"lost_large_messages/follower/hq",
+	"inbound_partition/link_node/hq",
+	"inbound_partition/leader_and_link_node/site-01",
 }
 
 // The test is not parallel, so that the clients of the random plans do not add to its response times.
