@@ -15,6 +15,7 @@ import (
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/objectstore"
+	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
 const (
@@ -133,9 +134,11 @@ func (s *Store) uploadView(ctx context.Context, writer *archive.Writer) error {
 	var command []byte
 	view := s.machine.View()
 	age := s.archiveClock.readAge(view.ArchiveAge())
-	err := s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() (err error) {
-		command, err = view.UploadToArchive(ctx, writer, age)
-		return err
+	err := s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() error {
+		return s.reserve.ReadWithFallback(view, func(view *machine.View) (err error) {
+			command, err = view.UploadToArchive(ctx, writer, age)
+			return err
+		})
 	})
 	if command == nil {
 		return err

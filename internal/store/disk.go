@@ -12,7 +12,7 @@ import (
 
 // DiskFull reports whether this node's free space is below the reserve, or its WAL gets
 // syscall.ENOSPC for another reason, such as a quota or a lack of inodes.
-func (s *Store) DiskFull() bool { return s.reserve.IsFull() || s.consensus.Status().IsDiskFull }
+func (s *Store) DiskFull() bool { return s.reserve.IsDiskFull() }
 
 func (s *Store) runDiskMonitor(ctx context.Context) error {
 	for notify.SleepUntilTick(ctx, machine.DiskCheckInterval) == nil {

@@ -103,6 +103,8 @@ type historyMonitor struct {
 	// log and notified say up to where readers have been woken.
 	log      *indexedlog.Log
 	notified api.Position
+	// notifiedWatermark is the last one for which the readers of a node with a full disk were woken.
+	notifiedWatermark api.Position
 }
 
 func (h *historyMonitor) run(ctx context.Context) {
@@ -134,6 +136,10 @@ func (h *historyMonitor) update(ctx context.Context) (logChanged <-chan struct{}
 		return nil, nil
 	}
 	history := &histories[h.index]
+	if watermark := history.Watermark.Position; watermark != h.notifiedWatermark && h.store.DiskFull() {
+		h.notifiedWatermark = watermark
+		h.store.watchers.notifyPrefix(history.Realm + "/")
+	}
 	if history.IsArchive() {
 		if err := h.store.machine.FillArchive(ctx, history); err != nil {
 			return nil, err

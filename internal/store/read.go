@@ -28,7 +28,7 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 	if err := machine.ResolveStreamRequest(&request); err != nil {
 		return page, err
 	}
-	plan := readPlan{isStale: request.Stale, minPosition: request.MinPosition}
+	plan := readPlan{isStale: request.Stale, allowsRemoteMirrors: true, minPosition: request.MinPosition}
 	plan.checkStart = func(view *machine.View) error { return view.CheckStreamStart(request) }
 	plan.realm, _ = api.SplitStream(request.Stream)
 	if request.Wait && !request.Backward {
@@ -55,7 +55,7 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 	if err := machine.ResolveEventsRequest(&request); err != nil {
 		return page, err
 	}
-	plan := readPlan{realm: request.Realm, isStale: request.Stale, minPosition: request.MinPosition}
+	plan := readPlan{realm: request.Realm, isStale: request.Stale, allowsRemoteMirrors: true, minPosition: request.MinPosition}
 	plan.checkStart = func(view *machine.View) error { return view.CheckReplayStart(request) }
 	if request.Wait && !request.Backward {
 		plan.watchKey, plan.interval = watchKey{name: request.Filter.LiteralPrefix(), isPrefix: true}, recheckInterval
@@ -121,7 +121,7 @@ func (s *Store) ListStreams(ctx context.Context, request api.ListStreamsRequest)
 	if err := machine.ResolveListRequest(&request); err != nil {
 		return list, err
 	}
-	err = s.readOnce(ctx, request.Stale, func(view *machine.View) error {
+	err = s.readCommitted(ctx, request.Stale, func(view *machine.View) error {
 		return budget.ReadRepeatablePage(ctx, request.Limit, func(budget.PageLimit) (_ int, err error) {
 			list, err = view.ListStreams(request)
 			return len(list.Streams) * api.MaxStreamBytes, err
@@ -134,7 +134,7 @@ func (s *Store) ListStreams(ctx context.Context, request api.ListStreamsRequest)
 // returned or acknowledged, to their cursor in the merged order.
 func (s *Store) AssignCursors(ctx context.Context, stream string, events []api.Event) error {
 	realm, _ := api.SplitStream(stream)
-	return s.readOnce(ctx, true, func(view *machine.View) error { return view.AssignCursors(realm, events) })
+	return s.readCommitted(ctx, true, func(view *machine.View) error { return view.AssignCursors(realm, events) })
 }
 
 // ReadRealmID returns the random ID that `realmlog init` gave the realm. A restore keeps it.
@@ -152,6 +152,8 @@ type readPlan struct {
 	realm       string
 	isStale     bool
 	minPosition api.Position
+	// allowsRemoteMirrors lets a node with a full disk read through its peers. With usesRemoteMirrors it skips the local attempt.
+	allowsRemoteMirrors, usesRemoteMirrors bool
 	// checkStart, unless it is nil, ends the wait for a minPosition of a replaced history.
 	checkStart func(*machine.View) error
 	// A read with a non-zero interval is repeated until it is complete: after
@@ -168,8 +170,15 @@ func (s *Store) readOnce(ctx context.Context, isStale bool, read func(*machine.V
 	return s.runRead(ctx, readPlan{isStale: isStale}, func(view *machine.View, _ bool) (bool, error) { return true, read(view) })
 }
 
+// readCommitted is readOnce for a read that needs no local copy of a mirror.
+func (s *Store) readCommitted(ctx context.Context, isStale bool, read func(*machine.View) error) error {
+	return s.runRead(ctx, readPlan{isStale: isStale, allowsRemoteMirrors: true}, func(view *machine.View, _ bool) (bool, error) { return true, read(view) })
+}
+
 // runRead returns nil or an *api.Error.
 func (s *Store) runRead(ctx context.Context, plan readPlan, attempt readAttempt) error {
+	// The wait for minPosition and the read must use the same copy, even if space is freed between them.
+	plan.usesRemoteMirrors = plan.allowsRemoteMirrors && plan.minPosition > 0 && s.DiskFull() && s.ReadablePosition(plan.realm) < plan.minPosition
 	if plan.interval > 0 {
 		budget.PaceLivePage(ctx)
 	}
@@ -180,7 +189,7 @@ func (s *Store) runRead(ctx context.Context, plan readPlan, attempt readAttempt)
 	if err == nil && plan.interval > 0 {
 		err = s.repeatRead(ctx, plan, attempt)
 	} else if err == nil {
-		_, err = s.readView(ctx, s.machine.View(), attempt, false)
+		_, err = s.readView(ctx, plan, attempt, false)
 	}
 	return s.convertError(ctx, err)
 }
@@ -214,14 +223,24 @@ func (s *Store) newNoDataError() error {
 }
 
 // readView keeps to one view while it waits for data, so its goal does not move under load.
-func (s *Store) readView(ctx context.Context, view *machine.View, attempt readAttempt, isOverdue bool) (isComplete bool, err error) {
+func (s *Store) readView(ctx context.Context, plan readPlan, attempt readAttempt, isOverdue bool) (isComplete bool, err error) {
+	view := s.machine.View()
 	if view.Position() == 0 {
 		// The realm is not bootstrapped, or a snapshot is replacing logs that the read was admitted to.
 		return false, s.newNoDataError()
 	}
-	err = s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() (err error) {
+	if plan.usesRemoteMirrors {
+		view = view.WithRemoteMirrors()
+	}
+	read := func(view *machine.View) (err error) {
 		isComplete, err = attempt(view, isOverdue)
 		return err
+	}
+	err = s.retryWhileBlocked(ctx, s.config.ReadTimeout, func() error {
+		if plan.allowsRemoteMirrors {
+			return s.reserve.ReadWithFallback(view, read)
+		}
+		return read(view)
 	})
 	return isComplete, err
 }
@@ -253,8 +272,8 @@ func (s *Store) repeatRead(ctx context.Context, plan readPlan, attempt readAttem
 	defer s.watchers.remove(watch)
 	var ticker *time.Ticker
 	for waited := time.Duration(0); ; {
-		changed, view := watch.Changed(), s.machine.View()
-		if isComplete, err := s.readView(ctx, view, attempt, waited > 0); isComplete || err != nil {
+		changed := watch.Changed()
+		if isComplete, err := s.readView(ctx, plan, attempt, waited > 0); isComplete || err != nil {
 			return err
 		}
 		if ticker == nil {

@@ -65,7 +65,8 @@ func (v *View) listArchiveSources(manifest Manifest) (sources []archive.Source, 
 			var found source
 			found, err = v.openCaughtUpHistory(log.History)
 			if err == nil {
-				lineage, err = loadLineage(log.Indexed, log.History.Realm, log.Committed)
+				log.Events = found.log.EventLog()
+				lineage, err = loadLineage(found.log, log.History.Realm, log.Committed)
 			}
 			if err == nil {
 				isFiltered, err = v.isFilteredUpTo(&found, log.Committed)

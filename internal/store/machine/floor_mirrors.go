@@ -7,7 +7,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/checkpoint"
-	"github.com/kolvana/realmlog/internal/log/eventlog"
 	loghistory "github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
@@ -96,16 +95,16 @@ func (m *Machine) skipToFloor(local *mirror, history *History) error {
 	return m.skipTo(local, history, history.Deleted.Floor)
 }
 
-// dropMirrorFiles deletes the files below the floors of histories. A copy that is not verified that far skips them instead.
+// dropMirrorFiles deletes the files below the floors of histories.
 func (m *Machine) dropMirrorFiles(histories []History) (failures error) {
 	for index := range histories {
-		deleted := eventlog.Range{First: 1, Last: histories[index].Deleted.Floor.Position}
-		if deleted.Last == 0 {
+		floor := histories[index].Deleted.Floor.Position
+		if floor == 0 {
 			continue
 		}
 		log, result, err := m.CheckHistory(&histories[index])
-		if result.Readable > deleted.Last && log.CanDrop(deleted) {
-			err = log.Drop(deleted)
+		if log != nil {
+			err = errors.Join(err, dropPrefix(log, result, floor))
 		}
 		failures = errors.Join(failures, err)
 	}

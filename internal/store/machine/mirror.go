@@ -45,6 +45,8 @@ type mirror struct {
 	// servedMark is known to be in the log.
 	servedMark      event.Mark
 	truncationCount uint64
+	// remote is nil until Machine.openRemoteLog. It uses only log and locator.
+	remote *mirror
 }
 
 // MirrorCheck compares this node's copy of a mirror with the committed state.
@@ -102,6 +104,9 @@ func (r *mirror) close() error {
 	r.isClosed = true
 	if r.log == nil {
 		return nil
+	}
+	if r.remote != nil {
+		_ = r.remote.close() // It has no files.
 	}
 	return r.log.Close()
 }

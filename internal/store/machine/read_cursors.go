@@ -36,6 +36,9 @@ func (v *View) findStoredPosition(name string, read *api.Event) (api.Position, e
 		return read.Position, nil
 	}
 	found, err := v.openSource(name)
+	if err == nil && found.readable < min(read.Position, found.committed) {
+		err = found.newBehindError()
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -45,6 +48,9 @@ func (v *View) findStoredPosition(name string, read *api.Event) (api.Position, e
 	request := api.ReadStreamRequest{Stream: replaceRealm(read.Stream, found.name, found.realm), From: &read.Version, Limit: 1}
 	page, err := found.log.ReadStream(request, found.readable)
 	if len(page.Events) == 0 {
+		if err == nil && found.readable < found.committed {
+			err = found.newBehindError()
+		}
 		return read.Position, err
 	}
 	return page.Events[0].Position, err

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"strings"
@@ -34,6 +35,19 @@ type DiskReserve struct {
 
 // IsFull reports whether this node's free space is below the reserve.
 func (r *DiskReserve) IsFull() bool { return r.isFull.Load() }
+
+// IsDiskFull also reports a WAL that waits for space. Such a node extends no mirror.
+func (r *DiskReserve) IsDiskFull() bool { return r.IsFull() || r.ReadStatus().IsDiskFull }
+
+// ReadWithFallback calls read with view. If that needs more of a mirror than a
+// full disk lets this node copy, it repeats the call with View.WithRemoteMirrors.
+func (r *DiskReserve) ReadWithFallback(view *View, read func(*View) error) error {
+	err := read(view)
+	if errors.Is(err, ErrMirrorBehind) && !view.usesRemoteMirrors && r.IsDiskFull() {
+		return read(view.WithRemoteMirrors())
+	}
+	return err
+}
 
 // CheckFreeSpace updates IsFull.
 func (r *DiskReserve) CheckFreeSpace() {

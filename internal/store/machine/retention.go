@@ -5,8 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/indexedlog"
 )
 
 // Release is a command that lets all nodes delete one archived segment.
@@ -76,12 +78,26 @@ func (m *Machine) DropReleased() error {
 		if log.History == nil {
 			continue
 		}
-		released := eventlog.Range{First: 1, Last: log.History.Placement.Released().Position}
-		// A copy that is not verified that far is truncated, and skips the prefix instead.
 		_, check, _ := m.CheckHistory(log.History)
-		if check.Readable > released.Last && log.Events.CanDrop(released) {
-			err = errors.Join(err, log.Indexed.Drop(released))
-		}
+		err = errors.Join(err, dropPrefix(log.Indexed, check, log.History.Placement.Released().Position))
 	}
 	return err
+}
+
+// dropPrefix deletes the files of a mirror up to position last. A copy that is not verified that far
+// is first truncated by its writer, which then skips the rest of the prefix. What precedes a skip is verified.
+func dropPrefix(log *indexedlog.Log, check MirrorCheck, last api.Position) error {
+	prefix := eventlog.Range{First: 1}
+	for _, absent := range log.ListAbsent() {
+		if absent.First <= last {
+			prefix.Last = min(absent.Last, last)
+		}
+	}
+	if check.Readable > last {
+		prefix.Last = last
+	}
+	if !log.CanDrop(prefix) {
+		return nil
+	}
+	return log.Drop(prefix)
 }

@@ -32,6 +32,8 @@ type View struct {
 	mergeReader *mergelog.Reader
 	// pinnedSource, if set, is a mirror as of the watermark of the peer for which this view reads.
 	pinnedSource *source
+	// usesRemoteMirrors is set by WithRemoteMirrors.
+	usesRemoteMirrors bool
 }
 
 // Position returns the end of the own log.
@@ -172,7 +174,10 @@ func (v *View) openHistory(history *History) (source, error) {
 		name: history.Name, realm: history.Realm, number: history.Number, log: log,
 		base: history.Base.Position, readable: max(result.Readable, result.shown), committed: history.Watermark.Position,
 	}
-	if err == nil && result.Readable < result.shown {
+	if v.usesRemoteMirrors && !result.CaughtUp {
+		found.readable = found.committed
+		found.log, err = v.machine.openRemoteLog(history)
+	} else if err == nil && result.Readable < result.shown {
 		err = found.newBehindError()
 	}
 	return found, err

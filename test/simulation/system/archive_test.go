@@ -61,13 +61,18 @@ func (s *server) startArchiver() {
 				RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: skipPacing,
 			})
 		}
-		if command, _ := view.UploadToArchive(context.Background(), writer, s.Now()); command != nil {
+		var command []byte
+		_ = s.reserve.ReadWithFallback(view, func(view *machine.View) (err error) {
+			command, err = view.UploadToArchive(context.Background(), writer, s.Now())
+			return err
+		})
+		if command != nil {
 			s.schedule(s.DrawDuration(time.Second), func() { s.proposeCommand(command, ignoreAnswer) })
 		}
 		_ = writer.Clean(context.Background())
 	}
 	s.repeat(time.Second, func() {
-		if s.node.Status().State == api.StateLeader || s.DrawBool(0.05) {
+		if s.node.Status().State == api.StateLeader || !s.realm.hasOnlyLeaderUploads && s.DrawBool(0.05) {
 			s.admitRead(false, upload)
 		}
 	})

@@ -70,6 +70,8 @@ type realm struct {
 	resources      indexedlog.ResourceOptions
 	maxWindowBytes int
 	minFreeBytes   uint64
+	// hasOnlyLeaderUploads disables the fault in which a former leader writes to the archive.
+	hasOnlyLeaderUploads bool
 	// objects is nil without an archive.
 	objects *objectstoretest.Memory
 	placementState

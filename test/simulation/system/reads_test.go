@@ -39,8 +39,10 @@ func (s *server) startRead(origin *realm) {
 	}
 	s.schedule(s.realm.Network.DrawDelay(), func() {
 		s.admitRead(isStale, func(view *machine.View) {
-			check := readCheck{server: s, view: view, isStale: isStale, minEnds: minEnds}
-			err := simulation.DrawItem(s.Scheduler, check.readStream, check.readStream, check.replayOrigin, check.replayMerged)(origin)
+			read := simulation.DrawItem(s.Scheduler, readCheck.readStream, readCheck.readStream, readCheck.replayOrigin, readCheck.replayMerged)
+			err := s.reserve.ReadWithFallback(view, func(view *machine.View) error {
+				return read(readCheck{server: s, view: view, isStale: isStale, minEnds: minEnds}, origin)
+			})
 			if err == nil {
 				s.counts[fmt.Sprintf("read/stale=%t/remote=%t", isStale, origin != s.realm)]++
 			} else if !isCausedByFault(err) && !s.isMirrorDeleted(err) && (api.CodeOf(err) != api.CodeUnknownRealm || minEnds[origin] > 0) {
