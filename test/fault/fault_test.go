@@ -16,8 +16,9 @@ import (
 )
 
 var (
-	soakPlan   = plan{Workload: traffic.DefaultWorkload, diskFaults: extendedDiskFaults, hasGroupsAndPositions: true}
-	soakFaults = flag.String("faults", strings.Join(faultClasses, ","), "comma-separated classes of faults; empty injects none")
+	soakPlan           = plan{Workload: traffic.DefaultWorkload, diskFaults: extendedDiskFaults, hasGroupsAndPositions: true}
+	soakFaults         = flag.String("faults", strings.Join(faultClasses, ","), "comma-separated classes of faults; empty injects none")
+	soakRequiredCounts = flag.String("required-counts", "", "comma-separated counts of the report that must be positive, such as unroutable_append/owner_unreachable")
 )
 
 func init() {
@@ -55,7 +56,10 @@ func TestSoak(t *testing.T) {
 	if p.previousExecutable != "" {
 		p.previousExecutable = harness.WrapReleaseBinary(t, p.previousExecutable)
 	}
-	runPlan(t, p)
+	counts := runPlan(t, p).Counts
+	for name := range strings.FieldsFuncSeq(*soakRequiredCounts, func(separator rune) bool { return separator == ',' }) {
+		require.Positive(t, counts[name], name)
+	}
 }
 
 func newShortPlan(seed uint64, shape harness.Shape, classes ...string) plan {
