@@ -29,3 +29,12 @@ An independent model tester found no leader for 90 s when one node had syncs of 
 campaigned first, and ended before the slow vote. A node that can win itself now ignores the PreVote of such a peer.
 
 **Test.** `TestRestartLoopBesideASlowDiskDoesNotBlockAnElection` failed before in 3 of 20 cases.
+
+## A failed campaign beside an absent slow disk
+
+The script of the second case above then took 25 s instead of 10 s in 4 of 11 runs on an overloaded host, and in 0 of 9 with the previous commit. The final term suggested a split vote.
+
+**Cause.** Without a confirmed majority, a voter postponed the next campaign by three writes of the slowest peer, also of one that was absent and so not needed.
+No link to the changes above was found: with a lost first campaign, the previous commit fails in the same way in the simulation.
+
+**Fix.** Only present voters count. **Test.** `TestFailedCampaignDoesNotWaitForTheDiskOfAnAbsentVoter` failed before.

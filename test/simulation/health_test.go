@@ -1,11 +1,13 @@
 package simulation_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/consensus/core"
@@ -110,6 +112,26 @@ func TestOneSlowDiskDoesNotDelayARestartOfTheOthers(t *testing.T) {
 	simulation.CutPower(others...)
 	simulation.StartNodes(others...)
 	r.realm.WaitUntilServing(gracePeriod+2*time.Second, others)
+}
+
+func TestFailedCampaignDoesNotWaitForTheDiskOfAnAbsentVoter(t *testing.T) {
+	r, a, b, c, d, slow := bootstrapFiveNodes(t)
+	slow.SyncLatency = 12 * time.Second
+	r.commit(a)
+	r.RunFor(gracePeriod + time.Second)
+	others := []*simulation.Node{a, b, c, d}
+	simulation.CutPower(others...)
+	simulation.StartNodes(others...)
+	// The first campaign fails, as after a split vote.
+	var firstTerm uint64
+	r.realm.Intercept = func(_, _ *simulation.Node, message wire.Message, _ func()) bool {
+		if message.Raft.GetType() != raftpb.MsgVoteResp {
+			return false
+		}
+		firstTerm = cmp.Or(firstTerm, message.Raft.GetTerm())
+		return message.Raft.GetTerm() == firstTerm
+	}
+	r.realm.WaitUntilServing(gracePeriod+4*time.Second, others)
 }
 
 func TestRestartOfAFollowerInABareMajorityCostsOneGracePeriod(t *testing.T) {

@@ -137,17 +137,21 @@ func (c *Core) drawCampaignDelay() time.Duration {
 // postponeCampaign gives a candidate the time that the voters' disks need.
 func (c *Core) postponeCampaign() {
 	latencies := []time.Duration{c.writer.estimateSyncLatency()}
+	maxPresentLatency := latencies[0]
 	for _, name := range c.log.membership.Voters() {
 		if voter := c.peers.find(name); voter != nil && c.peers.isReachable(name) && canPersistVote(voter.flags) {
 			latencies = append(latencies, voter.answer.SyncLatency)
+			if !c.recovery.isAbsent(name) {
+				maxPresentLatency = max(maxPresentLatency, voter.answer.SyncLatency)
+			}
 		}
 	}
 	slices.Sort(latencies)
 	// After each failure the campaign waits for one more voter, as it may need all of them.
 	latency := latencies[min(len(c.log.membership.Members)/2+max(0, c.election.failureCount-1), len(latencies)-1)]
 	if !c.log.membership.HasMajority(c.isHealthy) {
-		// Without a confirmed majority, a sufficient set includes the slowest voter.
-		latency = latencies[len(latencies)-1]
+		// Without a confirmed majority, a sufficient set includes the slowest voter that is not absent.
+		latency = max(latency, maxPresentLatency)
 	}
 	c.election.voteDeadline = c.now + campaignWriteCount*min(latency, c.config.GracePeriod)
 	c.election.deadline = c.election.voteDeadline + electionTimeout/2 + c.drawDuration(electionTimeout/2)
