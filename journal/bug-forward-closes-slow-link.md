@@ -12,3 +12,15 @@ Without new bytes it sends nothing, so a failed link is detected as before.
 **Tests.** `TestPingSendsBytesWhileItsAnswerIsQueuedBehindData` failed before. In the tester's script, the append now arrives after 41 s, of which its bytes need 40 s.
 
 **Cost.** A few frame headers per acknowledgement, in that state only.
+
+## The timeout of the append
+
+Variants of that script still failed, with no closed link: four appends of 150 kB at 64 kbit/s, and one of 320 kB at 32 kbit/s.
+The timeout assumed 128 kbit/s for each append, so it ended attempts that were making progress.
+
+**Fix.** It assumes 8 kbit/s. The owner gives the commit 30 s, whatever the size. Both variants now take one second more than their bytes need.
+`TestForwardTimeoutOutlastsTheTransferOverASharedSlowLink` failed before.
+
+**Not chosen:** a timeout that each written frame restarts. Socket buffers take a whole stream window at once, and a node that forwards through a peer sees no progress.
+
+**Cost.** An owner that keeps its link alive but never answers holds the sender's memory for 1 s per KiB instead of per 16 KiB. The budget of each realm bounds that.

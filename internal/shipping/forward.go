@@ -20,8 +20,9 @@ const (
 	// maxForwardMessageBytes exceeds the encoding of the largest append and of its results.
 	maxForwardMessageBytes = 24 << 20
 	// Failed links end an append much sooner than this timeout, which grows with its size.
+	// The rate is that of one append, and concurrent appends share a slow link.
 	forwardTimeout           = 30 * time.Second
-	minForwardBytesPerSecond = 16 << 10
+	minForwardBytesPerSecond = 1 << 10
 	// replacementTimeout is how long the report of a link may follow the end of the one that it replaces.
 	replacementTimeout = 200 * time.Millisecond
 	// lostRouteTimeout is as long as a replaced link waits for the answers to its appends.
@@ -288,6 +289,8 @@ func (f *forwarder) appendLocally(ctx context.Context, request plan.ForwardReque
 			}
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
 	done := make(chan forwardResponse, 1)
 	f.store.Append(request.Appends, func(results []api.AppendResult, err error) {
 		if err != nil {
