@@ -27,6 +27,8 @@ const (
 	lastIdleTimeout = 2 * time.Second
 	pingInterval    = 100 * time.Millisecond
 	callTimeout     = 10 * time.Second
+	// hedgeDelay is how long a pending call postpones the call to the next peer. A peer with a stalled disk answers pings.
+	hedgeDelay = time.Second
 	// suspicionTime is how long a peer that did not answer is tried last.
 	suspicionTime = 5 * time.Second
 )
@@ -122,7 +124,7 @@ func (c *Client) isSuspect(peer api.Member) bool {
 	return timedOutAt != nil && time.Since(*timedOutAt) < suspicionTime
 }
 
-// CallAny returns the first successful response of peers, which it tries in order.
+// CallAny returns the first successful response of peers, which it calls in order, each after a failure or hedgeDelay.
 func (c *Client) CallAny(peers []api.Member, request []byte) ([]byte, error) {
 	return c.CallRelays(peers, request, func(string) bool { return false })
 }
@@ -138,26 +140,56 @@ func (c *Client) CallRelays(peers []api.Member, request []byte, isRelay func(nam
 			trusted = append(trusted, peer)
 		}
 	}
-	failures := fmt.Errorf("none of %d peers answered", len(peers))
-	for index, peer := range slices.Concat(trusted, suspects) {
-		timeout := idleTimeout
-		if index == len(peers)-1 {
-			timeout = lastIdleTimeout
+	return c.callInOrder(slices.Concat(trusted, suspects), request, isRelay)
+}
+
+type callResult struct {
+	peerName string
+	response []byte
+	err      error
+}
+
+// callInOrder cancels the pending calls once one has succeeded. A call to a relay is not hedged.
+func (c *Client) callInOrder(peers []api.Member, request []byte, isRelay func(name string) bool) ([]byte, error) {
+	ctx, cancel := context.WithCancel(c.lifetime)
+	defer cancel()
+	results, failures := make(chan callResult, len(peers)), fmt.Errorf("none of %d peers answered", len(peers))
+	for startedCount, failedCount := 0, 0; failedCount < len(peers); {
+		var hedgeDue <-chan time.Time
+		if startedCount < len(peers) {
+			peer, timeout := peers[startedCount], idleTimeout
+			isRelayCall := isRelay(peer.Name)
+			if startedCount++; startedCount == len(peers) {
+				timeout = lastIdleTimeout
+			} else if !isRelayCall {
+				hedgeDue = time.After(hedgeDelay)
+			}
+			go func() {
+				response, err := c.callPeer(ctx, peer, request, timeout, isRelayCall)
+				results <- callResult{peer.Name, response, err}
+			}()
 		}
-		response, err := c.callPeer(peer, request, timeout, isRelay(peer.Name))
-		if err == nil {
-			return response, nil
+		select {
+		case <-hedgeDue:
+			c.findState(peers[startedCount-1]).timedOutAt.Store(new(time.Now()))
+		case result := <-results:
+			if result.err == nil {
+				return result.response, nil
+			}
+			failures, failedCount = fmt.Errorf("%w; %s: %w", failures, result.peerName, result.err), failedCount+1
 		}
-		failures = fmt.Errorf("%w; %s: %w", failures, peer.Name, err)
 	}
 	return nil, failures
 }
 
-func (c *Client) callPeer(peer api.Member, request []byte, timeout time.Duration, isRelay bool) ([]byte, error) {
+func (c *Client) callPeer(ctx context.Context, peer api.Member, request []byte, timeout time.Duration, isRelay bool) ([]byte, error) {
 	var response []byte
 	session, err := c.connect(peer, timeout)
 	if err == nil {
-		response, err = c.exchangeMessages(session, request, timeout, isRelay)
+		response, err = c.exchangeMessages(ctx, session, request, timeout, isRelay)
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	if err != nil || len(response) == 0 {
 		c.findState(peer).timedOutAt.Store(new(time.Now()))
@@ -198,8 +230,8 @@ func (c *Client) connect(peer api.Member, timeout time.Duration) (*mux.Session, 
 }
 
 // exchangeMessages closes session if it receives nothing for timeout, because a new connection recovers sooner after a partition.
-func (c *Client) exchangeMessages(session *mux.Session, request []byte, timeout time.Duration, isRelay bool) ([]byte, error) {
-	ctx, cancel := context.WithCancel(c.lifetime)
+func (c *Client) exchangeMessages(ctx context.Context, session *mux.Session, request []byte, timeout time.Duration, isRelay bool) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if !isRelay {
 		ctx, cancel = context.WithTimeout(ctx, callTimeout)
