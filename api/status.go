@@ -74,7 +74,7 @@ type StoredLog struct {
 // PlacementStatus describes the segments that a realm keeps on three of its nodes.
 type PlacementStatus struct {
 	Segments uint64 `json:"segments"`
-	// UnderReplicatedSegments have a node that is unreachable, damaged or still copying. UnderReplicatedEvents is their length.
+	// UnderReplicatedSegments have a node that is unreachable, without a quorum, stalled, damaged or still copying. UnderReplicatedEvents is their length.
 	UnderReplicatedSegments uint64          `json:"under_replicated_segments"`
 	UnderReplicatedEvents   uint64          `json:"under_replicated_events"`
 	Nodes                   []NodePlacement `json:"nodes"`

@@ -62,8 +62,9 @@ type CopysetPlanner struct {
 	// MinPlacedEvents is 0 for DefaultMinPlacedEvents.
 	MinPlacedEvents api.Position
 
-	probes map[string]*syncProbe
-	// slowAt has the last time at which each avoided node was slow, and usableAt at which each node was usable.
+	probes    map[string]*syncProbe
+	lagProbes map[string]lagProbe
+	// slowAt has the last time at which each avoided node was slow, and usableAt at which each node was usable and not impaired.
 	slowAt, usableAt map[string]time.Time
 }
 
@@ -100,6 +101,7 @@ type candidate struct {
 func (p *CopysetPlanner) Step(now time.Time, view *View, realm RealmState) (choices []CopysetChoice) {
 	if p.probes == nil {
 		p.probes, p.slowAt, p.usableAt = map[string]*syncProbe{}, map[string]time.Time{}, map[string]time.Time{}
+		p.lagProbes = map[string]lagProbe{}
 	}
 	r := &copysetRound{CopysetPlanner: p, now: now, view: view, nodes: map[string]*candidate{}}
 	r.expireSlowNodes(realm.Origins)
@@ -188,7 +190,7 @@ func (v *View) IsUsable(node string, bootEpoch uint64) bool {
 
 func (r *copysetRound) rankHealth(node string, bootEpoch uint64) nodeRank {
 	isUsable := r.view.IsUsable(node, bootEpoch)
-	if isUsable || r.usableAt[node].IsZero() {
+	if isUsable && !r.view.IsImpaired(node) || r.usableAt[node].IsZero() {
 		r.usableAt[node] = r.now
 	}
 	switch {
@@ -239,7 +241,13 @@ func (r *copysetRound) chooseNodes(origin Origin, hasStorageNodes bool) placemen
 		if isSettled && slices.Equal(nodes, current) && !slices.ContainsFunc(nodes, func(name string) bool { return r.nodes[name] == nil }) {
 			nodes = r.evenOut(nodes)
 		}
-		return r.choosePrimary(origin, nodes, isMovable)
+		probe := r.lagProbes[origin.Realm]
+		isLagging := probe.detectGrowingLag(r.now, origin.Watermark.Position, pendingCount)
+		r.lagProbes[origin.Realm] = probe
+		if nodes = r.choosePrimary(origin, nodes, isMovable); isLagging && nodes[0] == current[0] {
+			return r.demotePrimary(origin, nodes)
+		}
+		return nodes
 	case hasStorageNodes && (r.areAllHealthy || age >= settleTime) || origin.Watermark.Position+pendingCount >= cmp.Or(r.MinPlacedEvents, DefaultMinPlacedEvents):
 		return r.chooseFirstCopyset(origin)
 	}
@@ -299,7 +307,8 @@ func (r *copysetRound) replaceNodes(origin Origin, isMovable, isActive bool) pla
 	nodes := origin.Placement.Target().Nodes
 	byRank := slices.SortedStableFunc(slices.Values(nodes), func(a, b string) int { return cmp.Compare(r.rankBeside(b, nil), r.rankBeside(a, nil)) })
 	for _, name := range byRank {
-		others := slices.DeleteFunc(slices.Clone(nodes), func(other string) bool { return other == name })
+		// An unusable node leaves too, so it does not matter whom it can reach.
+		others := slices.DeleteFunc(slices.Clone(nodes), func(other string) bool { return other == name || r.rankBeside(other, nil) == rankUnusable })
 		rank := r.rankBeside(name, others)
 		isDue := isMovable || rank >= rankSlow && isActive || r.nodes[name] == nil || r.now.Sub(r.usableAt[name]) > DefaultLostNodeTimeout
 		if !isDue {
@@ -348,4 +357,16 @@ func (r *copysetRound) choosePrimary(origin Origin, nodes placement.Copyset, isM
 	followers := slices.Clone(nodes)
 	index := max(0, slices.Index(nodes, best.name))
 	return append(placement.Copyset{best.name}, slices.Delete(followers, index, index+1)...)
+}
+
+// demotePrimary returns nodes with a healthy follower as the primary. A slow primary sets
+// the rate of its whole copyset, so detectSlowNodes can only detect it as a follower.
+func (r *copysetRound) demotePrimary(origin Origin, nodes placement.Copyset) placement.Copyset {
+	others := append([]string{r.view.bestOffers[origin.Realm].link.Node}, nodes...)
+	for index := 1; index < len(nodes); index++ {
+		if r.rankBeside(nodes[index], others) < rankSlow {
+			return slices.Concat(nodes[index:], nodes[:index])
+		}
+	}
+	return nodes
 }

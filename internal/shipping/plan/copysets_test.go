@@ -155,3 +155,39 @@ func TestSlowNodeGetsNoBacklogUntilMaxSlowNodeTime(t *testing.T) {
 	r.runFor(time.Second)
 	require.InDelta(t, 10, r.countRoles(1)["n04"], 1)
 }
+
+// runWithRates appends to the first origin and advances its watermark, in events per second.
+func (r *plannedRealm) runWithRates(secondCount int, appendRate api.Position, getReceiveRate func(primary string) api.Position) (changeCount int) {
+	for range secondCount {
+		origin := &r.Origins[0]
+		r.offeredEnds[0] += appendRate
+		origin.Watermark.Position = min(r.offeredEnds[0], origin.Watermark.Position+getReceiveRate(origin.Placement.Target().Nodes[0]))
+		changeCount += r.runFor(time.Second)
+	}
+	return changeCount
+}
+
+func TestSlowPrimaryBecomesAFollower(t *testing.T) {
+	r := newPlannedRealm(3, 4, 1, 1)
+	r.runFor(time.Second)
+	nodes := r.Origins[0].Placement.Target().Nodes
+	require.Equal(t, 1, r.runWithRates(20, 100, func(primary string) api.Position {
+		if primary == nodes[0] {
+			return 30
+		}
+		return 1000
+	}))
+	require.Equal(t, r.offeredEnds[0], r.Origins[0].Watermark.Position)
+	require.True(t, nodes.HasSameNodes(r.Origins[0].Placement.Target().Nodes))
+}
+
+func TestSlowLinkRarelyChangesThePrimary(t *testing.T) {
+	for name, test := range map[string]struct {
+		receiveRate    api.Position
+		maxChangeCount int
+	}{"stopped": {0, 0}, "shrinking backlog": {101, 0}, "growing backlog": {30, 9}} {
+		r := newPlannedRealm(3, 4, 1, 10_000)
+		r.runFor(time.Second)
+		require.LessOrEqual(t, r.runWithRates(3600, 100, func(string) api.Position { return test.receiveRate }), test.maxChangeCount, name)
+	}
+}

@@ -11,7 +11,7 @@ import (
 	"github.com/kolvana/realmlog/internal/log/placement"
 )
 
-// DefaultLostNodeTimeout is the absence after which other nodes take over a node's segments. It outlasts a restart.
+// DefaultLostNodeTimeout is the duration of an absence or a stall after which other nodes take over a node's segments. It outlasts a restart.
 const DefaultLostNodeTimeout = 30 * time.Second
 
 const (
@@ -91,12 +91,24 @@ func (p *RelocationPlanner) observe(now time.Time, view *View, members []api.Mem
 	seenAt := make(map[string]time.Time, len(members))
 	for _, member := range members {
 		previous, isKnown := p.seenAt[member.Name]
-		if !isKnown || view.FindReport(member.Name) != nil || !view.Local.HasQuorum {
+		if !isKnown || !view.Local.HasQuorum || !view.IsImpaired(member.Name) || hasAppliedEntries(p.view.FindReport(member.Name), view.FindReport(member.Name)) {
 			previous = now
 		}
 		seenAt[member.Name] = previous
 	}
 	p.now, p.view, p.members, p.seenAt = now, view, members, seenAt
+}
+
+// IsImpaired reports whether the segments of node may be unreadable: it is unreachable, lacks a quorum, lags or has a stalled disk.
+// A node that is ineligible because it is full or catching up still serves what it has.
+func (v *View) IsImpaired(node string) bool {
+	report := v.FindReport(node)
+	return report == nil || !report.HasQuorum || !report.Eligible && report.CaughtUp && !report.IsFull
+}
+
+// hasAppliedEntries distinguishes a slow node from a failed one by two of its reports, which may be nil.
+func hasAppliedEntries(earlier, later *Report) bool {
+	return earlier != nil && later != nil && later.HasQuorum && later.AppliedIndex > earlier.AppliedIndex
 }
 
 // isLeaving reports whether node is removed, drained or lost.
@@ -125,7 +137,7 @@ func (p *RelocationPlanner) replaceLeavingNode(segment placement.Segment, target
 	}
 	var candidates []string
 	for _, member := range p.members {
-		if report := p.view.FindReport(member.Name); report != nil && report.HasQuorum && !report.IsFull && !segment.Nodes.Includes(member.Name) {
+		if report := p.view.FindReport(member.Name); report != nil && report.HasQuorum && !report.IsFull && !p.isLeaving(member.Name) && !segment.Nodes.Includes(member.Name) {
 			candidates = append(candidates, member.Name)
 		}
 	}

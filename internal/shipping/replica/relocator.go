@@ -52,7 +52,7 @@ func DescribePlacement(view *plan.View, state *machine.View, members []api.Membe
 	for _, history := range state.Histories() {
 		lacksCopy := func(node string) bool {
 			report := view.FindReport(node)
-			if report == nil || !report.CaughtUp {
+			if report == nil || !report.CaughtUp || view.Local.HasQuorum && view.IsImpaired(node) {
 				return true
 			}
 			mirror := report.FindMirror(history.Realm)

@@ -398,3 +398,83 @@ func TestPlacedMirrorsLeaveANodeThatReachesTooFewOthers(t *testing.T) {
 		return !slices.ContainsFunc(r.servers[leader].Origins(), func(origin machine.Origin) bool { return origin.Watermark.Position < ends[origin.Realm] })
 	})
 }
+
+// bootstrapPlacedRealm returns a headquarters whose mirrors all have events in a copyset, and a function that stops the load.
+func bootstrapPlacedRealm(t *testing.T, voterCount, storageNodeCount int) (_ *realm, stopLoad func()) {
+	f := newFleet(t, *simulation.FirstSeed)
+	r := f.addPlacedRealms(voterCount + storageNodeCount)
+	r.storageNodeCount = storageNodeCount
+	for index := voterCount; index < len(r.Nodes); index++ {
+		r.Nodes[index].Config.Members[index].Storage = true
+	}
+	f.bootstrapRealms()
+	stopLoad = f.startInEachRealm(func(r *realm) func() { return f.Repeat(100*time.Millisecond, r.sendRequest) })
+	f.RunFor(20 * time.Second)
+	return r, stopLoad
+}
+
+func TestSegmentsLeaveAFailedNodeThatStillSendsReports(t *testing.T) {
+	for name, injectFault := range map[string]func(r *realm, failed *simulation.Node){
+		"receives nothing": func(r *realm, failed *simulation.Node) {
+			for _, peer := range simulation.ExcludeNodes(r.Nodes, failed) {
+				r.Network.LimitSize(peer.Name, failed.Name, 0)
+			}
+		},
+		"stalled disk": func(r *realm, failed *simulation.Node) {
+			failed.SyncLatency = time.Hour
+			r.requireAppend(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, stopLoad := bootstrapPlacedRealm(t, 5, 0)
+			stopLoad()
+			r.fleet.RunFor(10 * time.Second)
+			leader := r.servers[r.FindLeader()]
+			failed := r.FindNode(leader.Origins()[0].Placement.Target().Nodes[0])
+			require.NotEqual(t, leader.node.Name, failed.Name)
+			countUnderReplicated := func() uint64 {
+				return replica.DescribePlacement(leader.shipper.view, leader.View(), leader.node.Status().Members).UnderReplicatedSegments
+			}
+			require.Zero(t, countUnderReplicated())
+
+			injectFault(r, failed)
+			r.waitWithTimeout(20*time.Second, "the status shows under-replicated segments", func() bool { return countUnderReplicated() > 0 })
+			r.waitWithTimeout(2*time.Minute, "the failed node has no segment", func() bool { return leader.View().CountSegments(failed.Name) == 0 })
+			require.Zero(t, countUnderReplicated())
+		})
+	}
+}
+
+func TestPlacedMirrorLeavesTwoNodesThatReceiveNothing(t *testing.T) {
+	r, stopLoad := bootstrapPlacedRealm(t, 3, 4)
+	f, leader := r.fleet, r.FindLeader()
+	r.waitUntil("a mirror is on storage nodes", func() bool {
+		nodes := r.servers[leader].Origins()[0].Placement.Target().Nodes
+		return len(nodes) > 0 && !slices.ContainsFunc(nodes, func(name string) bool { return !r.servers[r.FindNode(name)].isStorageNode() })
+	})
+	stopLoad()
+	f.RunFor(10 * time.Second)
+	for _, name := range r.servers[leader].Origins()[0].Placement.Target().Nodes[1:] {
+		for _, peer := range r.Nodes {
+			r.Network.LimitSize(peer.Name, name, 0)
+		}
+	}
+	f.RunFor(5 * time.Second)
+	f.findRealm(r.servers[leader].Origins()[0].Realm).requireAppend(0)
+	r.requireReplay(recoveryTimeout, f.mapEnds(r.findCommittedEnd), leader)
+}
+
+func TestPlacedMirrorsWaitForAThirdRunningMember(t *testing.T) {
+	r, _ := bootstrapPlacedRealm(t, 3, 1)
+	f, leader := r.fleet, r.FindLeader()
+	stopped := simulation.ExcludeNodes(r.Nodes, leader)[1:]
+	simulation.CutPower(stopped...)
+	f.RunFor(5 * time.Second)
+	origins := r.servers[leader].Origins()
+	f.RunFor(time.Minute)
+	r.requireAppend(0)
+	require.Equal(t, origins, r.servers[leader].Origins(), "an event on two nodes must not become readable")
+
+	stopped[0].Start()
+	r.requireReplay(recoveryTimeout, f.mapEnds(r.findCommittedEnd), leader)
+}
