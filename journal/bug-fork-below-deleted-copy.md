@@ -12,3 +12,12 @@ and refused `fork resolve`.
 **Test.** `TestForkWithinTheDeletedPartOfAFilteredCopyIsReported`.
 
 **Cost.** None measured. The resolution fetches the copy from the start.
+
+## Still open: the shared prefix
+
+The resolution treats the whole old copy as abandoned, so it also refuses a reader that has seen only shared events.
+
+Raising the new history's base to the lineages' shared end, through the watermark command, needs no new format, and was built. The merged order then takes the shared prefix
+from the fork archive, where it is deleted. In the test a merged replay from the start went from 102 events to `events_deleted`, so the change was dropped.
+Reading that prefix from the new copy was not built: two filtered copies can differ in their late events, so a safe refusal could become a gap.
+The test is `TestKnownIssueForkBelowTheFloorOfAMirrorKeepsTheSharedPrefix`.

@@ -9,12 +9,14 @@ A stream page has the latest history of its realm. The second restore does not k
 
 ## Options
 
-Both were examined by reading, and neither was built.
+All were examined by reading, and none was built.
 
 | Option | Obstacle |
 | --- | --- |
 | Accept an unknown history if the version precedes the restore | The ID may be of an older backup or of another `init`, so a lost version would be accepted. |
 | Return the history of the stream's last version | Named consumers and the Go client notice a restore by the latest history in a page. |
+| Let `Advance` keep the history of the last event | It helps only Go iterators. Each later page then looks up the stream at the end of that history, which at headquarters can need the archive. |
+| Choose the ID of a restore so that some of its bits identify the backup | The other bits no longer suffice for uniqueness, and a chance match accepts a lost version. |
 
 The `history` of the last event that was read works.
 
