@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -147,7 +148,9 @@ func TestBackupOfHeadquartersReplacesALostArchive(t *testing.T) {
 	expected := listEventIDs(local.replay("hq-1", "hq"))
 	path := local.createBackup("hq")
 
-	local.url = "file://" + t.TempDir()
+	directory := t.TempDir()
+	local.url = "file://" + directory
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "new-archive"), nil, 0o600))
 	local.EditConfig(func(config *node.Config) { config.Archive.URL = local.url }, "hq-1")
 	local.replaceAllDisks("hq")
 	local.runRestore("hq", path, "--yes")
