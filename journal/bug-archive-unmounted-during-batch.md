@@ -9,6 +9,6 @@
 **Fix.** Before the commit, the writer checks that its manifest is the latest, and then that each new object exists. In the other order, one outage can pass both checks.
 Two outages still can, if the second starts between those checks and ends before the commit.
 
-**Test.** `TestNoManifestRefersToObjectsThatWereWrittenToAnEmptyMountPoint`.
+**Tests.** `TestNoManifestRefersToObjectsThatWereWrittenToAnEmptyMountPoint`, and `TestArchiveSurvivesUnmountsDuringUploads` in the simulation.
 
 **Cost.** One listing for each batch, and a read of one byte for each object.

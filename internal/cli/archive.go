@@ -21,13 +21,13 @@ import (
 
 const archiveCacheBytes = 128 << 20
 
-func openArchive(ctx context.Context, url string) ([]machine.RestorePoint, error) {
+func openArchive(ctx context.Context, url string, history api.HistoryID) ([]machine.RestorePoint, error) {
 	objects, err := objectstore.Open(url)
 	if err != nil {
 		return nil, err
 	}
 	reader := archive.NewReader(ctx, archive.ReaderConfig{Store: objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{}), CacheBytes: archiveCacheBytes, ReadsAhead: true})
-	points, err := machine.ListRestorePoints(reader, "")
+	points, err := machine.ListRestoreCandidates(reader, "", history)
 	if err == nil && len(points) == 0 {
 		err = fmt.Errorf("%s has no restore point", url)
 	}
@@ -63,7 +63,7 @@ func (r *restoration) restoreFromArchive(ctx context.Context, state api.RestoreT
 }
 
 func (r *restoration) openArchivedMirror(ctx context.Context, state api.RestoreTarget, history api.HistoryID) (machine.Manifest, *indexedlog.Log, error) {
-	points, err := openArchive(ctx, r.archiveURL)
+	points, err := openArchive(ctx, r.archiveURL, history)
 	if err != nil {
 		return machine.Manifest{}, nil, err
 	}
@@ -79,7 +79,7 @@ func (r *restoration) openArchivedMirror(ctx context.Context, state api.RestoreT
 }
 
 func verifyArchive(command *cobra.Command, url string) error {
-	points, err := openArchive(command.Context(), url)
+	points, err := openArchive(command.Context(), url, api.CurrentHistory)
 	progress := newProgressLine(command)
 	var verifiedBytes int64
 	for _, point := range points {

@@ -51,7 +51,7 @@ func (s *Store) openRestorePoint(history api.HistoryID) (restoreSource, error) {
 	if s.archive == nil {
 		return restoreSource{}, api.Errorf(api.CodeFailedPrecondition, "the configuration of node %s has no archive.url", s.config.Node)
 	}
-	points, err := machine.ListRestorePoints(s.archive, s.config.Realm)
+	points, err := machine.ListRestoreCandidates(s.archive, s.config.Realm, history)
 	if err != nil {
 		return restoreSource{}, api.AsError(err, api.CodeUnavailable)
 	}
@@ -62,7 +62,7 @@ func (s *Store) openRestorePoint(history api.HistoryID) (restoreSource, error) {
 // preferArchive returns the restore point that continues file, the one that a file without mirrors
 // continues, or else file. Sites may have deleted what only the archive has.
 func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
-	points, err := machine.ListRestorePoints(s.archive, s.config.Realm)
+	points, err := machine.ListPointsForBackup(s.archive, file.Manifest)
 	isMissing := false
 	if err == nil && len(points) == 0 && file.Manifest.WasArchived() {
 		var isNewArchive bool
@@ -132,8 +132,8 @@ func (s *Store) verifyArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(point.Logs) == 0 && view.ArchivedLog(s.config.Realm).Lineage.HistoryID() == history {
-		return api.Errorf(api.CodeNotFound, "the manifest of history %s is missing", history)
+	if err := view.CheckLatestPoint(history, point); err != nil {
+		return err
 	}
 	return s.archive.Verify(ctx, point.Logs, maxVerifiedSegments, s.paceUpload)
 }

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -132,7 +134,13 @@ func (r *Reader) readManifestObject(ctx context.Context, key string) (manifest, 
 		return manifest{}, err
 	}
 	loaded, err := decodeEnvelope(data, readManifest)
-	return loaded, describeObjectError(key, err)
+	if errors.Is(err, bincodec.ErrCorrupt) {
+		err = fmt.Errorf("%w; if you delete it, its history continues from the previous manifest, if any, which may lack events", err)
+	}
+	if err != nil {
+		return manifest{}, describeObjectError(key, err)
+	}
+	return loaded, nil
 }
 
 // LoadPoint returns the latest Point of a history, which has no logs before the first.
@@ -141,12 +149,22 @@ func (r *Reader) LoadPoint(ctx context.Context, realm string, history api.Histor
 	return latest.point, err
 }
 
+// DamagedManifestError means that the latest manifests of Histories are damaged. No earlier one replaces those, because it may lack archived events.
+type DamagedManifestError struct {
+	Histories []api.HistoryID
+	causes    []error
+}
+
+func (e *DamagedManifestError) Error() string { return errors.Join(e.causes...).Error() }
+
 // ListPoints returns the latest Point of each history of realm, or of all realms if that is empty.
-func (r *Reader) ListPoints(realm string) (points []Point, _ error) {
+// With a DamagedManifestError it returns those of all other histories.
+func (r *Reader) ListPoints(realm string) (points []Point, damageErr error) {
+	var damage DamagedManifestError
 	for after := ""; ; {
 		keys, err := r.store.listKeys(r.lifetime, strings.TrimPrefix(realm+"/", "/"), after, 1)
 		if err != nil || len(keys) == 0 {
-			return points, err
+			return points, cmp.Or(err, damageErr)
 		}
 		after = keys[0]
 		elements := strings.SplitAfter(after, "/")
@@ -155,7 +173,10 @@ func (r *Reader) ListPoints(realm string) (points []Point, _ error) {
 		}
 		directory := elements[0] + elements[1]
 		latest, err := r.loadManifest(r.lifetime, directory)
-		if err != nil {
+		var history api.HistoryID
+		if errors.Is(err, bincodec.ErrCorrupt) && history.UnmarshalText([]byte(strings.TrimSuffix(elements[1], "/"))) == nil {
+			damage.Histories, damage.causes, damageErr = append(damage.Histories, history), append(damage.causes, err), &damage
+		} else if err != nil {
 			return nil, err
 		}
 		if len(latest.point.Logs) > 0 {

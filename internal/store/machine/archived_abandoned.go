@@ -35,7 +35,8 @@ func (v *View) findAbandonedMirror(origin string, mark event.Mark) (_ *indexedlo
 	}
 	points, err := ListRestorePoints(m.config.Archive, m.realm)
 	if err != nil {
-		return nil, archiveError(fmt.Sprintf("cannot list the restore points in the archive: %v", err))
+		// The other histories may still have mark.
+		failure = archiveError(fmt.Sprintf("cannot list the restore points in the archive: %v", err))
 	}
 	for _, point := range points {
 		for _, history := range point.state.histories {

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,12 +23,40 @@ type RestorePoint struct {
 }
 
 // ListRestorePoints returns the latest point of each history of realm, or of all realms if that is empty.
+// With an archive.DamagedManifestError it returns those of all other histories.
 func ListRestorePoints(reader *archive.Reader, realm string) ([]RestorePoint, error) {
-	listed, err := reader.ListPoints(realm)
+	listed, listErr := reader.ListPoints(realm)
 	points := make([]RestorePoint, len(listed))
-	for index := 0; err == nil && index < len(listed); index++ {
-		points[index] = RestorePoint{Logs: listed[index].Logs, reader: reader}
-		points[index].Manifest, err = DecodeManifest(listed[index].State)
+	for index, point := range listed {
+		manifest, err := DecodeManifest(point.State)
+		if err != nil {
+			return nil, err
+		}
+		points[index] = RestorePoint{Manifest: manifest, Logs: point.Logs, reader: reader}
+	}
+	return points, listErr
+}
+
+// ListRestoreCandidates is ListRestorePoints for ChooseRestorePoint. If history is named, damaged manifests of other histories are no error.
+func ListRestoreCandidates(reader *archive.Reader, realm string, history api.HistoryID) ([]RestorePoint, error) {
+	points, err := ListRestorePoints(reader, realm)
+	damage, isDamaged := errors.AsType[*archive.DamagedManifestError](err)
+	switch {
+	case !isDamaged || len(points) == 0:
+		return points, err
+	case history != api.CurrentHistory && !slices.Contains(damage.Histories, history):
+		return points, nil
+	}
+	return points, api.Errorf(api.CodeFailedPrecondition, "%v. A restore can choose an intact history with --history: %s", err, describePoints(points))
+}
+
+// ListPointsForBackup is ListRestorePoints for a restore of backup. Damaged manifests of the histories that it has replaced are no error.
+func ListPointsForBackup(reader *archive.Reader, backup Manifest) ([]RestorePoint, error) {
+	points, err := ListRestorePoints(reader, backup.Realm)
+	lineage := backup.state.archive.findLog(backup.Realm).Lineage
+	isNeeded := func(history api.HistoryID) bool { return !lineage.Contains(history) || lineage.HistoryID() == history }
+	if damage, isDamaged := errors.AsType[*archive.DamagedManifestError](err); isDamaged && !slices.ContainsFunc(damage.Histories, isNeeded) {
+		return points, nil
 	}
 	return points, err
 }
@@ -93,11 +122,15 @@ func ChooseRestorePoint(points []RestorePoint, history api.HistoryID) (RestorePo
 	if len(candidates) == 1 {
 		return candidates[0], nil
 	}
+	return RestorePoint{}, api.Errorf(api.CodeFailedPrecondition, "the archive has several histories; choose one with --from-archive and --history: %s", describePoints(candidates))
+}
+
+func describePoints(points []RestorePoint) string {
 	var descriptions []string
-	for _, point := range candidates {
+	for _, point := range points {
 		descriptions = append(descriptions, fmt.Sprintf("%s (%s at position %d, %s)", point.HistoryID(), point.Realm, point.OwnMark.Position, point.CommitTime().Format(time.RFC3339)))
 	}
-	return RestorePoint{}, api.Errorf(api.CodeFailedPrecondition, "the archive has several histories; choose one with --from-archive and --history: %s", strings.Join(descriptions, ", "))
+	return strings.Join(descriptions, ", ")
 }
 
 // HasMark reports whether the log with the given Log.PeerName has mark.

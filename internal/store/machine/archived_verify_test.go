@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -35,4 +36,22 @@ func TestHistoryIsIntactAfterItsListedPointWasReplaced(t *testing.T) {
 	uploadAndClean()
 	require.Error(t, reader.Verify(t.Context(), points[0].Logs, math.MaxInt, skipPacing), "no object of the listed point was deleted")
 	require.NoError(t, points[0].VerifyHistory(t.Context(), skipPacing))
+}
+
+func TestPointBeforeTheRecordedOneIsReported(t *testing.T) {
+	r := newArchivedRealm(t)
+	history, err := r.View().ReadOwnHistory()
+	require.NoError(t, err)
+	require.NoError(t, r.View().CheckLatestPoint(history, archive.Point{}))
+	var points []archive.Point
+	for _, end := range []api.Position{10, 20} {
+		r.Mirror(r.site, end)
+		r.Commit(r.uploadView())
+		point, err := archive.NewReader(t.Context(), archive.ReaderConfig{Store: r.objects}).LoadPoint(t.Context(), "hq", history)
+		require.NoError(t, err)
+		points = append(points, point)
+	}
+	require.ErrorContains(t, r.View().CheckLatestPoint(history, archive.Point{}), "is missing")
+	require.ErrorContains(t, r.View().CheckLatestPoint(history, points[0]), "is missing")
+	require.NoError(t, r.View().CheckLatestPoint(history, points[1]))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/objectstore"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/test/simulation"
@@ -39,7 +40,11 @@ func (r *realm) newArchiveReader() *archive.Reader {
 	if r.objects == nil {
 		return nil
 	}
-	return archive.NewReader(context.Background(), archive.ReaderConfig{Store: r.objects, Resources: indexedlog.NewResources(r.resources), CacheBytes: 1 << 20})
+	return r.newArchiveReaderOf(r.objects)
+}
+
+func (r *realm) newArchiveReaderOf(store objectstore.Store) *archive.Reader {
+	return archive.NewReader(context.Background(), archive.ReaderConfig{Store: store, Resources: indexedlog.NewResources(r.resources), CacheBytes: 1 << 20})
 }
 
 func skipPacing(context.Context, int) error { return nil }
@@ -50,6 +55,7 @@ func (s *server) startArchiver() {
 		return
 	}
 	var writer *archive.Writer
+	mount := &mountPoint{Store: s.realm.objects}
 	upload := func(view *machine.View) {
 		history, err := view.ReadOwnHistory()
 		if err != nil {
@@ -57,9 +63,13 @@ func (s *server) startArchiver() {
 		}
 		if writer == nil {
 			writer = archive.NewWriter(archive.WriterConfig{
-				Reader: s.realm.newArchiveReader(), Realm: s.realm.name, History: history, SegmentBytes: 1, Concurrency: 1,
+				Reader: s.realm.newArchiveReaderOf(mount), Realm: s.realm.name, History: history, SegmentBytes: 1, Concurrency: 1,
 				RunStep: func(_ context.Context, step func() error) error { return step() }, Pace: skipPacing,
 			})
+		}
+		// Before the first restore point, nothing distinguishes an empty mount point from the store.
+		if s.realm.unmountsArchive && view.ArchivedLog(s.realm.name).Mark.Position > 0 && s.DrawBool(0.3) {
+			defer s.scheduleUnmount(mount)()
 		}
 		var command []byte
 		_ = s.reserve.ReadWithFallback(view, func(view *machine.View) (err error) {
@@ -79,6 +89,34 @@ func (s *server) startArchiver() {
 	s.repeat(maintenanceInterval, s.deleteArchived)
 }
 
+// mountPoint is a store whose content can be replaced.
+type mountPoint struct{ objectstore.Store }
+
+// scheduleUnmount sends a random range of the next requests of mount to an empty store, and returns the function that ends that.
+func (s *server) scheduleUnmount(mount *mountPoint) (remount func()) {
+	mounted, unmounted := s.realm.objects, new(objectstoretest.Memory)
+	injectFailure, requestCount := mounted.Intercept, 0
+	firstCount := simulation.DrawItem(s.realm.Scheduler, 1, 2, 3, 4, 6, 8, 12)
+	endCount := firstCount + simulation.DrawItem(s.realm.Scheduler, 1, 2, 3, 4, 8, 100)
+	unmounted.Intercept = func(operation, key string, run func() error) error {
+		requestCount++
+		mount.Store = mounted
+		if firstCount <= requestCount && requestCount < endCount {
+			mount.Store = unmounted
+		}
+		if injectFailure == nil {
+			return run()
+		}
+		return injectFailure(operation, key, run)
+	}
+	mounted.Intercept = unmounted.Intercept
+	return func() {
+		mount.Store, mounted.Intercept = mounted, nil
+		s.realm.requireIntactPoint()
+		mounted.Intercept = injectFailure
+	}
+}
+
 func (s *server) deleteArchived() {
 	if !s.node.Status().Confirmed {
 		return
@@ -90,18 +128,24 @@ func (s *server) deleteArchived() {
 	_ = s.DropReleased() // As in production, a failed step is repeated later.
 }
 
-// requireCompleteArchive compares the last restore point with the histories of the origins.
-func (r *realm) requireCompleteArchive() {
-	t := r.fleet.t
-	r.objects.Intercept = nil
-	r.fleet.RunFor(3 * time.Second)
-	reader := r.newArchiveReader()
+// requireIntactPoint verifies and returns the only restore point.
+func (r *realm) requireIntactPoint() machine.RestorePoint {
+	t, reader := r.fleet.t, r.newArchiveReader()
 	points, err := machine.ListRestorePoints(reader, r.name)
 	require.NoError(t, err)
 	require.Len(t, points, 1)
 	require.NoError(t, reader.Verify(t.Context(), points[0].Logs, math.MaxInt, skipPacing))
+	return points[0]
+}
+
+// requireCompleteArchive compares the last restore point with the histories of the origins.
+func (r *realm) requireCompleteArchive() {
+	t := r.fleet.t
+	r.objects.Intercept, r.unmountsArchive = nil, false
+	r.fleet.RunFor(3 * time.Second)
+	reader, point := r.newArchiveReader(), r.requireIntactPoint()
 	for _, site := range r.fleet.realms[1:] {
-		log, err := reader.LoadLog(archive.FindLog(points[0].Logs, machine.Origin{Realm: site.name}.LogName()))
+		log, err := reader.LoadLog(archive.FindLog(point.Logs, machine.Origin{Realm: site.name}.LogName()))
 		require.NoError(t, err)
 		require.Positive(t, log.End())
 		for page := (indexedlog.RangePage{}); !page.Done; {
@@ -114,10 +158,11 @@ func (r *realm) requireCompleteArchive() {
 	}
 }
 
-func runArchivedFaults(t *testing.T, seed uint64) *fleet {
+func runArchivedFaults(t *testing.T, seed uint64, unmountsArchive bool) *fleet {
 	f := newFleet(t, seed)
 	headquarters := f.addPlacedRealms(simulation.DrawItem(f.Scheduler, 3, 3, 5))
 	headquarters.enableArchive()
+	headquarters.unmountsArchive = unmountsArchive
 	// Blocks are the unit of deletion.
 	for range 100 {
 		site := simulation.DrawItem(f.Scheduler, f.realms[1:]...)
@@ -129,14 +174,18 @@ func runArchivedFaults(t *testing.T, seed uint64) *fleet {
 }
 
 func TestArchivedMirrorsSurviveRandomFaults(t *testing.T) {
-	simulation.RunSeeds(t, 8, func(t *testing.T, seed uint64) { runArchivedFaults(t, seed) })
+	simulation.RunSeeds(t, 8, func(t *testing.T, seed uint64) { runArchivedFaults(t, seed, false) })
+}
+
+func TestArchiveSurvivesUnmountsDuringUploads(t *testing.T) {
+	simulation.RunSeeds(t, 3, func(t *testing.T, seed uint64) { runArchivedFaults(t, seed, true) })
 }
 
 func TestArchivedRunsReachEveryMechanism(t *testing.T) {
 	t.Parallel()
 	missing := []string{"releases", "failed_requests"}
 	for seed := uint64(1); seed <= 20 && len(missing) > 0; seed++ {
-		counts := runArchivedFaults(t, seed).counts
+		counts := runArchivedFaults(t, seed, false).counts
 		t.Log("releases:", counts["archive/releases"])
 		missing = slices.DeleteFunc(missing, func(name string) bool { return counts["archive/"+name] > 0 })
 	}

@@ -72,6 +72,8 @@ type realm struct {
 	minFreeBytes   uint64
 	// hasOnlyLeaderUploads disables the fault in which a former leader writes to the archive.
 	hasOnlyLeaderUploads bool
+	// unmountsArchive lets the store be empty for a part of some uploads.
+	unmountsArchive bool
 	// objects is nil without an archive.
 	objects *objectstoretest.Memory
 	placementState
