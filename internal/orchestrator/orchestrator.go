@@ -3,6 +3,7 @@
 package orchestrator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 	"github.com/kolvana/realmlog/internal/orchestrator/scheduler"
 )
 
@@ -61,6 +63,7 @@ type Orchestrator struct {
 	fold   *fold
 	// sourceChecker is guarded by the lock of fold.
 	sourceChecker sourceChecker
+	readGuard     readGuard
 	// createdAt is the origin of the scheduler's monotonic time.
 	createdAt time.Time
 }
@@ -93,6 +96,7 @@ func (o *Orchestrator) Run(ctx context.Context) error {
 	group.Go(func() { repeatStep(ctx, o.followLog) })
 	repeatStep(ctx, o.scheduleWhileLeader)
 	o.sourceChecker.group.Wait()
+	o.readGuard.group.Wait()
 	group.Wait()
 	return nil
 }
@@ -136,7 +140,10 @@ func (o *Orchestrator) scheduleWhileLeader(ctx context.Context) (err error) {
 		return nil
 	}
 	var planner *scheduler.Scheduler
-	if err := o.fold.withState(ctx, func(state *model.State) { planner = scheduler.New(o.newSchedulerConfig(), state) }); err != nil {
+	if err := o.fold.withState(ctx, func(state *model.State) {
+		planner = scheduler.New(o.newSchedulerConfig(), state)
+		o.readGuard.activate()
+	}); err != nil {
 		return err
 	}
 	defer o.fold.withLock(planner.Close)
@@ -195,25 +202,29 @@ func (o *Orchestrator) runRound(ctx context.Context, planner *scheduler.Schedule
 }
 
 func (o *Orchestrator) newEnvironment(ctx context.Context) scheduler.Environment {
+	o.readGuard.startRound()
 	return scheduler.Environment{
 		RealmTime: o.config.Now(),
 		Monotonic: time.Since(o.createdAt),
 		Reader: func(request api.ReadStreamRequest) (api.StreamPage, error) {
-			ctx, cancel := context.WithTimeout(ctx, schedulerReadTimeout)
-			defer cancel()
-			return o.config.Store.ReadStream(ctx, request)
+			read := func() (api.StreamPage, error) { return readWithTimeout(ctx, o.config.Store.ReadStream, request) }
+			// Most reads are of these streams, which retention keeps on every node.
+			if kind, _ := model.SplitStream(request.Stream); partition.Realm(request.Stream) == o.config.Realm && (kind == model.KindPartition || kind == model.KindConsumer) {
+				return read()
+			}
+			return guardRead(&o.readGuard, request.Stream, read)
 		},
 		AreExported: o.config.AreExported,
 		ReadEvents: func(request api.ReadEventsRequest) (api.EventPage, error) {
-			ctx, cancel := context.WithTimeout(ctx, schedulerReadTimeout)
-			defer cancel()
-			return o.config.Store.ReadEvents(ctx, request)
+			return guardRead(&o.readGuard, cmp.Or(request.Filter.StreamPrefix, request.Realm), func() (api.EventPage, error) {
+				return readWithTimeout(ctx, o.config.Store.ReadEvents, request)
+			})
 		},
 		CheckSources: func(partition string, filters []api.Filter) (bool, error) {
 			return o.sourceChecker.pollCheck(ctx, partition, filters)
 		},
 		ListStreams: func(request api.ListStreamsRequest) (api.StreamList, error) {
-			return o.config.Store.ListStreams(ctx, request)
+			return guardRead(&o.readGuard, request.Prefix, func() (api.StreamList, error) { return o.config.Store.ListStreams(ctx, request) })
 		},
 		ReadTopology: func() (model.Topology, error) { return o.readStaleTopology(ctx) },
 	}
