@@ -17,3 +17,6 @@ PID namespace. Directories of the earlier release have no lock and are left alon
 
 **A regression.** A second model tester deleted an idle worker's directory. The worker recreated it, but locked it only during a run, so a
 starting worker killed its supervisor. A worker now keeps its newest lock. `TestIdleWorkerKeepsADirectoryThatItHasRecreated` shows it.
+
+**Examined again, not built.** A third process only moves the case to three kills. A PID namespace needs a user namespace, which changes the job's view of other users and disables setuid programs.
+`PTRACE_O_EXITKILL` covers every descendant, but stops each at every signal and prevents debuggers. Each would change jobs that work today.

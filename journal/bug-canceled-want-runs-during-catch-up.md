@@ -15,7 +15,14 @@ And a new epoch, which follows any append with an unknown outcome, forgot the wa
 
 **A second cut during the catch-up**, found by an independent model tester: a want of the second cut joined the wait of the first, and ran at that earlier end. Each import now has its own bound.
 
-**Tests.** `TestCanceledWantGetsNoRunIfItsCutHasInterruptedTheCatchUpOfAnother`, `TestCanceledWantGetsNoRunIfTheLinkHealsWithinAPoll`, `TestCanceledWantGetsNoRunAfterAnImportWithAnUnknownOutcome`,
+**A change of leader** forgot the bounds, as the same tester showed. A new scheduler now delays all imported wants of an origin whose catch-up is in progress. It stops that after 30 s without contact,
+because it would otherwise hold an imported backfill for a whole cut.
+
+**A stall that the link survives** has no handshake, so the want could arrive before the report of the origin's end. For a message older than 2 s, the bound now follows the reports for 3 s.
+That is a margin and no proof: the link's protocol has no report that is known to follow the stall.
+
+**Tests.** `TestCanceledWantGetsNoRunAfterAChangeOfLeaderDuringTheCatchUp`, `TestNewLeaderOfACutOffSiteDelaysNoImportedBackfill`, `TestCanceledWantGetsNoRunIfItOvertakesTheReportOfItsBacklog`,
+`TestCanceledWantGetsNoRunIfItsCutHasInterruptedTheCatchUpOfAnother`, `TestCanceledWantGetsNoRunIfTheLinkHealsWithinAPoll`, `TestCanceledWantGetsNoRunAfterAnImportWithAnUnknownOutcome`,
 `TestWantThatWasCanceledDuringACutGetsNoRunDuringTheCatchUp`, `TestWantThatAwaitsItsBacklogDelaysNoLaterTaint` and `TestCanceledWantGetsNoRunBehindPagesOfInvalidations`.
 
-**Cost.** Wants wait for a catch-up, and until the next heal if that is interrupted. A change of leader ends the wait.
+**Cost.** Wants wait for a catch-up, and until the next heal if that is interrupted. A want from a cut starts 3 s later. A change of leader ends the wait if the origin is also out of contact.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -21,6 +22,26 @@ func TestKnownIssueTaintIsAppliedAfterASealOfTheInvalidationsThatThePreviousRele
 		site.appendJSON("taint/t", model.TypeTaintCreated, `{"partition":"site/a"}`)
 		advanceTime(time.Minute)
 		knownissue.ExpectFailure(t, site.getPartition("site/a").RunID != built.RunID, "other realms would not learn of the taint")
+	})
+}
+
+func TestKnownIssueCanceledWantGetsNoRunAfterAChangeOfLeaderDuringASecondCut(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, prefix := startRealm(t, "hq"), buildtest.NewStore(t, "hq", time.Now)
+		site.store.AddMirror("hq", true)
+		hq.store.AddMirror("site", true)
+		site.applyJobs(newJob("a"))
+		site.startWorker("w", 1)
+		id := hq.createWant("site/a")
+		prefix.Restore(t, hq.store.CreateBackup())
+		call(t, hq.CancelWant, api.CancelRequest{ID: id})
+		site.store.RecordContact(hq.store)
+		site.store.UpdateMirror(t, prefix)
+		advanceTime(time.Minute)
+		require.Empty(t, site.readRuns())
+		site.restartNode()
+		advanceTime(time.Minute)
+		knownissue.ExpectFailure(t, len(site.readRuns()) == 0, "the log does not say which imported wants wait for a backlog")
 	})
 }
 

@@ -172,6 +172,64 @@ func TestCanceledWantGetsNoRunIfItsCutHasInterruptedTheCatchUpOfAnother(t *testi
 	})
 }
 
+func TestCanceledWantGetsNoRunAfterAChangeOfLeaderDuringTheCatchUp(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		prefix := buildtest.NewStore(t, "hq", time.Now)
+		site.applyJobs(newJob("a"))
+		fleet.isShipping.Store(false)
+		id := hq.createWant("site/a")
+		prefix.Restore(t, hq.store.CreateBackup())
+		call(t, hq.CancelWant, api.CancelRequest{ID: id})
+		advanceTime(time.Second)
+		site.store.UpdateMirror(t, prefix)
+		advanceTime(time.Second)
+		site.restartNode()
+		advanceTime(time.Minute)
+		fleet.isShipping.Store(true)
+		hq.awaitWant(id, api.WantCanceled)
+		require.Empty(t, site.readRuns())
+	})
+}
+
+func TestNewLeaderOfACutOffSiteDelaysNoImportedBackfill(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq := startRealm(t, "hq")
+		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
+		site.applyJobs(newJob("a/{n}"))
+		id := call(t, hq.CreateBackfill, api.CreateBackfillRequest{Partition: "site/a/{1..3}"}).ID
+		advanceTime(time.Second)
+		isLinkUp.Store(false)
+		hq.appendReading("reported but not shipped", "{}")
+		site.store.RecordContact(hq.store)
+		site.restartNode()
+		site.startWorker("w", 1)
+		require.Equal(t, api.BackfillSucceeded, call(t, site.GetBackfill, api.GetRequest{ID: model.ImportedID("hq", id), Wait: true}).State)
+	})
+}
+
+func TestCanceledWantGetsNoRunIfItOvertakesTheReportOfItsBacklog(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, prefix := startRealm(t, "hq"), buildtest.NewStore(t, "hq", time.Now)
+		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
+		site.applyJobs(newJob("a"))
+		site.startWorker("w", 1)
+		advanceTime(time.Second)
+		isLinkUp.Store(false)
+		id := hq.createWant("site/a")
+		prefix.Restore(t, hq.store.CreateBackup())
+		call(t, hq.CancelWant, api.CancelRequest{ID: id})
+		advanceTime(3 * time.Second)
+		site.store.UpdateMirror(t, prefix)
+		site.store.RecordContact(prefix)
+		advanceTime(1500 * time.Millisecond)
+		site.store.RecordContact(hq.store)
+		advanceTime(time.Minute)
+		isLinkUp.Store(true)
+		hq.awaitWant(id, api.WantCanceled)
+		require.Empty(t, site.readRuns())
+	})
+}
+
 func TestCanceledWantGetsNoRunAfterAnImportWithAnUnknownOutcome(t *testing.T) {
 	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
 		prefix := buildtest.NewStore(t, "hq", time.Now)

@@ -2,13 +2,20 @@ package scheduler
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
-// maxBacklogBounds limits the memory of a backlog. At the limit, new wants extend the last bound.
-const maxBacklogBounds = 256
+const (
+	// maxBacklogBounds limits the memory of a backlog. At the limit, new wants extend the last bound.
+	maxBacklogBounds = 256
+	// A message that is older than minStallAge has waited for the link. If that survived the stall, the origin's report
+	// of its end can follow the message, because it has another connection. maxReportDelay is the wait for that report.
+	minStallAge    = 2 * time.Second
+	maxReportDelay = 3 * time.Second
+)
 
 // backlog keeps a want of another realm from starting a run while its cancel or expiry, which that realm has appended, is on the way.
 // Every message is imported at once. The bound of each want is fixed, so an origin that keeps appending delays no want indefinitely.
@@ -31,13 +38,38 @@ type backlogBound struct {
 	endVersion     api.Version
 	// isSourcePositionOutdated is true if a message arrived after the status had been read. The next poll's status includes it.
 	isSourcePositionOutdated bool
+	// reportDeadline is the monotonic time until which sourcePosition stays outdated.
+	reportDeadline time.Duration
+	// isInherited marks the bound for the wants that an earlier scheduler has imported.
+	isInherited bool
+}
+
+// inheritBacklogs is called at each poll, before updateBacklog. A new scheduler does not know which imported wants were waiting,
+// so all wait for a catch-up that is in progress. That ends with the contact, because a cut-off realm must keep building.
+func (s *Scheduler) inheritBacklogs() {
+	for _, origin := range s.topology.Mirrored {
+		mirror, current := s.topology.Statuses[origin], s.backlogs[origin]
+		isInContact := mirror.LastContact != nil && s.environment.RealmTime.Sub(*mirror.LastContact).Abs() <= maxContactGap
+		switch {
+		case current == nil && isInContact && mirror.Position < mirror.SourcePosition:
+			s.backlogs[origin] = &backlog{bounds: []backlogBound{{sourcePosition: mirror.SourcePosition, isInherited: true}}}
+		case current == nil:
+			s.backlogs[origin] = &backlog{}
+		case !isInContact && len(current.bounds) > 0 && current.bounds[0].isInherited:
+			current.bounds = current.bounds[1:]
+			s.releaseDelayedWants(current)
+		}
+	}
+}
+
+func (s *Scheduler) releaseDelayedWants(current *backlog) {
+	for current.delayed.Len() > 0 {
+		s.markDirty(current.delayed.pop())
+	}
 }
 
 // updateBacklog is called at each poll with the next unimported messages of origin.
 func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
-	if s.backlogs[origin] == nil {
-		s.backlogs[origin] = &backlog{}
-	}
 	mirror, current := s.topology.Statuses[origin], s.backlogs[origin]
 	// The log of the origin is shorter after its restore.
 	if mirror.SourcePosition < current.sampled.end {
@@ -48,36 +80,42 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 		s.recordImportedContact(origin, current.sampled)
 		current.sampled = contactSample{end: mirror.SourcePosition, contactTime: *mirror.LastContact}
 	}
-	if current.removeReachedBounds(mirror, messages) {
-		for current.delayed.Len() > 0 {
-			s.markDirty(current.delayed.pop())
-		}
+	if current.removeReachedBounds(mirror, messages, s.environment.Monotonic) {
+		s.releaseDelayedWants(current)
 	}
 	if len(messages.Events) > 0 {
-		isOutdated := mirror.SourcePosition < messages.Events[len(messages.Events)-1].Position
-		current.addBound(backlogBound{statePosition: s.state.Position, sourcePosition: mirror.SourcePosition, isSourcePositionOutdated: isOutdated})
+		bound := backlogBound{statePosition: s.state.Position, sourcePosition: mirror.SourcePosition}
+		bound.isSourcePositionOutdated = mirror.SourcePosition < messages.Events[len(messages.Events)-1].Position
+		if mirror.LastContact != nil && s.estimateAge(origin, messages.Events[0].Time) > minStallAge {
+			bound.isSourcePositionOutdated, bound.reportDeadline = true, s.environment.Monotonic+maxReportDelay
+		}
+		current.addBound(bound)
 	}
 }
 
 // removeReachedBounds reports whether it has removed one.
-func (b *backlog) removeReachedBounds(mirror api.MirrorStatus, messages api.StreamPage) (found bool) {
+func (b *backlog) removeReachedBounds(mirror api.MirrorStatus, messages api.StreamPage, now time.Duration) (found bool) {
 	for index := range b.bounds {
 		bound := &b.bounds[index]
 		if bound.isSourcePositionOutdated || mirror.SourcePosition < bound.sourcePosition {
-			bound.sourcePosition, bound.isSourcePositionOutdated = mirror.SourcePosition, false
+			bound.sourcePosition, bound.isSourcePositionOutdated = mirror.SourcePosition, now < bound.reportDeadline
 		}
-		if mirror.Position >= bound.sourcePosition {
+		if !bound.isSourcePositionOutdated && mirror.Position >= bound.sourcePosition {
 			bound.endVersion = cmp.Or(bound.endVersion, messages.LastVersion+1)
 		}
 	}
-	for len(b.bounds) > 0 && mirror.Position >= b.bounds[0].sourcePosition && (len(messages.Events) == 0 || messages.Events[0].Version >= b.bounds[0].endVersion) {
+	for len(b.bounds) > 0 && b.bounds[0].isReached(mirror, messages) {
 		b.bounds, found = b.bounds[1:], true
 	}
 	return found
 }
 
+func (b *backlogBound) isReached(mirror api.MirrorStatus, messages api.StreamPage) bool {
+	return !b.isSourcePositionOutdated && mirror.Position >= b.sourcePosition && (len(messages.Events) == 0 || messages.Events[0].Version >= b.endVersion)
+}
+
 func (b *backlog) addBound(bound backlogBound) {
-	if lastIndex := len(b.bounds) - 1; lastIndex >= 0 {
+	if lastIndex := len(b.bounds) - 1; lastIndex >= 0 && !b.bounds[lastIndex].isInherited {
 		last := b.bounds[lastIndex]
 		if last.sourcePosition == bound.sourcePosition && !bound.isSourcePositionOutdated {
 			return

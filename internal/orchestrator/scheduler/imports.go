@@ -16,6 +16,7 @@ const maxImportEvents = 500
 // job catalog, its outbox for this realm and its invalidations. It reports
 // whether the active jobs are about to change.
 func (s *Scheduler) planImports() (changesJobs bool) {
+	s.inheritBacklogs()
 	if s.deleteUntrustedJobs() {
 		s.nextPoll = 0
 		return true
