@@ -14,3 +14,6 @@ Listing every built partition of the day was rejected, because each event would 
 **Tests.** `TestEventSelectsItsOwnHourIfTheScheduleHasConstantHours` and `TestEventSelectsItsUnscheduledPartitionInTheFormatOfTheSchedule`.
 
 **Cost.** The event still rebuilds all constant hours of its day, because any of them may cover its time. A source's `partition` avoids that. Each number in the path adds one expansion and its reads per distinct time.
+
+**Without a schedule**, a variable named `day` was taken to be in the format `2027-01-09`, so `rollup/20270109` missed every late event. An independent model tester gave that lead.
+An event now also selects the formats without separators, for up to two more reads per distinct time. Test: `TestEventSelectsItsPartitionInTheCompactFormatsOfItsVariable`.

@@ -13,23 +13,25 @@ import (
 // placeholderSyntax matches a verb, a variable or a brace expression.
 var placeholderSyntax = regexp.MustCompile(`%[YmdHMSz]|\{[^{}]*\}`)
 
-// findPartitionStart returns the start of the month, day or hour that the partition with values has in the format of pathTemplate.
-// It returns the zero time if the partition does not have that format, or can be read in several ways.
+// findPartitionStart returns the start of the month, day or hour that the partition with values has in a format of the source.
+// It returns the zero time if the partition has no such format, or can be read in several ways.
 func (s *Source) findPartitionStart(values map[string]string) time.Time {
 	path, _ := partition.Substitute(s.jobPattern, values) // values are those of the pattern.
-	fields := s.extractTimeFields(path, `[^/]*`)
-	if len(fields) < 2 || !slices.Equal(fields, s.extractTimeFields(path, `[^/]*?`)) {
-		return time.Time{}
+	for _, template := range s.listPathTemplates() {
+		fields := extractTimeFields(template, path, `[^/]*`)
+		if len(fields) < 2 || !slices.Equal(fields, extractTimeFields(template, path, `[^/]*?`)) {
+			continue
+		}
+		fields = append(fields, []int{1, 0}[len(fields)-2:]...)
+		ticks := Ticks{location: s.location}
+		return ticks.resolveWallClock(time.Date(fields[0], time.Month(fields[1]), fields[2], fields[3], 0, 0, 0, time.UTC))
 	}
-	fields = append(fields, []int{1, 0}[len(fields)-2:]...)
-	ticks := Ticks{location: s.location}
-	wallClock := time.Date(fields[0], time.Month(fields[1]), fields[2], fields[3], 0, 0, 0, time.UTC)
-	return ticks.resolveWallClock(wallClock)
+	return time.Time{}
 }
 
-// extractTimeFields returns the year, month, day and hour of path, up to the first that pathTemplate lacks. Each brace expression matches wildcard.
-func (s *Source) extractTimeFields(path, wildcard string) (fields []int) {
-	literals, placeholders := placeholderSyntax.Split(s.pathTemplate, -1), placeholderSyntax.FindAllString(s.pathTemplate, -1)
+// extractTimeFields returns the year, month, day and hour of path, up to the first that template lacks. Each brace expression matches wildcard.
+func extractTimeFields(template, path, wildcard string) (fields []int) {
+	literals, placeholders := placeholderSyntax.Split(template, -1), placeholderSyntax.FindAllString(template, -1)
 	expression := "^" + regexp.QuoteMeta(literals[0])
 	for index, placeholder := range placeholders {
 		group := `\d\d`

@@ -29,6 +29,9 @@ var unixTimeSyntax = regexp.MustCompile(`^[0-9]{10}([0-9]{3}){0,3}(\.[0-9]+)?$`)
 // timeTemplates has the formats of the variables whose names state their unit.
 var timeTemplates = map[string]string{"month": "%Y-%m", "day": "%Y-%m-%d", "hour": "%Y-%m-%dT%H", "minute": "%Y-%m-%dT%H:%M"}
 
+// compactTemplates has the other formats that such a variable may have if neither the source nor a schedule gives one.
+var compactTemplates = map[string][]string{"month": {"%Y%m"}, "day": {"%Y%m%d"}, "hour": {"%Y%m%d%H", "%Y%m%dT%H"}, "minute": {"%Y%m%d%H%M", "%Y%m%dT%H%M"}}
+
 // Source is a valid api.JobSource.
 type Source struct {
 	api.JobSource
@@ -37,6 +40,8 @@ type Source struct {
 	// pathTemplate is the explicit or default Partition. It is empty without a TimeField.
 	pathTemplate, timeZone string
 	location               *time.Location
+	// compactPaths are the alternatives to a pathTemplate that follows from a variable's name.
+	compactPaths []string
 	// jobPattern is the partition pattern of the job.
 	jobPattern string
 	// scheduledJob is set if pathTemplate is that of its schedule.
@@ -99,6 +104,9 @@ func (s *Source) compilePathTemplate(spec *Spec) error {
 		s.constantUnits = listConstantUnits(s.pathTemplate)
 	case len(unbound) == 1 && timeTemplates[unbound[0]] != "" && !slices.ContainsFunc(s.variables, func(name string) bool { return timeTemplates[name] != "" }):
 		s.pathTemplate = strings.Replace(spec.Partition, "{"+unbound[0]+"}", timeTemplates[unbound[0]], 1)
+		for _, template := range compactTemplates[unbound[0]] {
+			s.compactPaths = append(s.compactPaths, strings.Replace(spec.Partition, "{"+unbound[0]+"}", template, 1))
+		}
 	default:
 		return fmt.Errorf(`the format of {%s} is unknown; give the partition of an event's time, such as "rollup/%%Y-%%m-%%dT%%H"`, unbound[0])
 	}
@@ -129,6 +137,10 @@ func (s *Source) compileTimeVariable(pattern *partition.Pattern) {
 	if strings.Contains(s.pathTemplate, partition.OffsetVerb) {
 		s.timeTemplate += partition.OffsetVerb
 	}
+}
+
+func (s *Source) listPathTemplates() []string {
+	return append([]string{s.pathTemplate}, s.compactPaths...)
 }
 
 // LiteralPrefix returns StreamPrefix up to its first variable.
@@ -184,11 +196,14 @@ func (s *Source) ReadEventTime(data []byte) (_ time.Time, isValid bool) {
 
 // ExpandPartitions returns the partitions of an event that has eventTime and whose stream has values. It requires a TimeField.
 func (s *Source) ExpandPartitions(realm string, values map[string]string, eventTime time.Time) (names []string, _ error) {
-	template, err := partition.Substitute(s.pathTemplate, values)
-	if err != nil {
-		return nil, err
+	var paths []string
+	for _, pathTemplate := range s.listPathTemplates() {
+		template, err := partition.Substitute(pathTemplate, values)
+		if err != nil {
+			return nil, err
+		}
+		paths = append(paths, s.formatTemplate(template, eventTime))
 	}
-	paths := []string{s.formatTemplate(template, eventTime)}
 	if s.scheduledJob != nil {
 		paths = s.scheduledJob.Ticks.listPeriodPaths(eventTime)
 	}

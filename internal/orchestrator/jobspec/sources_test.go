@@ -225,3 +225,22 @@ func TestFilterOfAPartitionStartsAtItsTimeInEveryFormat(t *testing.T) {
 		require.Equal(t, test.expected, spec.Sources[0].NewFilter("site", values).Since.UTC().Format(time.RFC3339), test)
 	}
 }
+
+func TestEventSelectsItsPartitionInTheCompactFormatsOfItsVariable(t *testing.T) {
+	eventTime := time.Date(2027, 1, 9, 16, 30, 0, 0, time.UTC)
+	for variable, values := range map[string][]string{
+		"month": {"2027-01", "202701"}, "day": {"2027-01-09", "20270109"},
+		"hour": {"2027-01-09T16", "2027010916", "20270109T16"}, "minute": {"2027-01-09T16:30", "202701091630", "20270109T1630"},
+	} {
+		spec, err := compileJSON(t, `"partition": "rollup/{meter}/{`+variable+`}", "sources": [{"stream_prefix": "meter/{meter}/", "time_field": "at"}]`)
+		require.NoError(t, err)
+		source := spec.Sources[0]
+		names, err := source.ExpandPartitions("site", map[string]string{"meter": "a"}, eventTime)
+		require.NoError(t, err)
+		for _, value := range values {
+			require.Contains(t, names, "site/rollup/a/"+value)
+			filter := source.NewFilter("site", map[string]string{"meter": "a", variable: value})
+			require.Equal(t, source.NewFilter("site", map[string]string{"meter": "a", variable: values[0]}).Since.UTC(), filter.Since.UTC(), value)
+		}
+	}
+}
