@@ -469,6 +469,28 @@ func TestOptionalAfterKeepsItsDurationAcrossClockSteps(t *testing.T) {
 	}
 }
 
+func TestTicksOfAPowerCutFireBeforeAChangedScheduleIsImported(t *testing.T) {
+	runWithSteppedClock(t, func(t *testing.T, site *testRealm, clock *steppedClock) {
+		hq, job, start := startRealm(t, "hq"), newTickJob(), time.Now()
+		job.Realms = []string{"site"}
+		linkRealms(hq, site)
+		hq.applyJobs(job)
+		site.startWorker("w", 4)
+		advanceTime(time.Second)
+		site.stopNode()
+		advanceTime(11 * time.Minute)
+		job.Schedule.Cron = "0 12 * * *"
+		hq.applyJobs(job)
+		clock.withLock(func() { clock.isUnconfirmed = true })
+		site.startNode()
+		advanceTime(5 * time.Second)
+		clock.withLock(func() { clock.isUnconfirmed = false })
+		advanceTime(10 * time.Second)
+		clock.requireTimelyBuilds(start)
+		require.Equal(t, job.Schedule.Cron, call(t, site.GetJob, api.JobRequest{Name: job.Name}).Schedule.Cron)
+	})
+}
+
 // An owner of format version 1 does not decode the field early_want.
 func TestOwnerThatIgnoresTheEarlyWantTaintsTheRequestedPartition(t *testing.T) {
 	runWithLinkedClocks(t, func(t *testing.T, c linkedClocks) {

@@ -164,7 +164,7 @@ func (s *State) applyJobEvent(key string, event api.Event) error {
 	s.updateScans(key)
 	for _, job := range s.activeJobs {
 		// A schedule has no ticks before it takes effect.
-		if job.Spec.Ticks != nil && !slices.ContainsFunc(previous, job.hasSameTicks) && event.Time.After(s.LastTicks[job.Key]) {
+		if job.Spec.Ticks != nil && !slices.ContainsFunc(previous, job.HasSameTicks) && event.Time.After(s.LastTicks[job.Key]) {
 			s.LastTicks[job.Key], s.Timeline.LatestStart = event.Time, event.Time
 		}
 	}
@@ -172,7 +172,8 @@ func (s *State) applyJobEvent(key string, event api.Event) error {
 	return nil
 }
 
-func (j *Job) hasSameTicks(other *Job) bool {
+// HasSameTicks reports whether other is the same job as j, which must have a schedule, and fires at the same times.
+func (j *Job) HasSameTicks(other *Job) bool {
 	first, second := j.Info.Schedule, other.Info.Schedule
 	return j.Key == other.Key && second != nil && first.Cron == second.Cron && first.TimeZone == second.TimeZone
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/format"
@@ -102,6 +103,9 @@ func (s *Scheduler) listJobChanges(origin string, catalogEvent api.Event) (map[s
 		if err == nil {
 			err = s.checkCodeArrival(&job.Info)
 		}
+		if err == nil && current != nil {
+			err = s.checkMissedTicks(current, &model.Job{Key: jobKey, Info: job.Info})
+		}
 		changes[jobKey] = api.NewEvent{Type: model.TypeJobImported, Data: model.Encode(job.Info)}
 	}
 	return changes, err
@@ -129,6 +133,19 @@ func (s *Scheduler) checkCodeArrival(job *api.JobInfo) error {
 		err = api.Errorf(api.CodePermissionDenied, "stream %q has not been exported yet", stream)
 	}
 	return err
+}
+
+// checkMissedTicks delays the import of next, as checkCodeArrival does, while the schedule that it replaces has ticks to fire.
+// A new schedule starts at its import. A schedule that cannot fire for another reason than the clock delays nothing.
+func (s *Scheduler) checkMissedTicks(current, next *model.Job) error {
+	if current.Spec.Ticks == nil || next.Info.Schedule == nil || current.HasSameTicks(next) || !slices.Contains(s.state.ActiveJobs(), current) {
+		return nil
+	}
+	canFire := s.retraction == nil && !s.isDelayed(model.Key{Kind: model.KindSchedule, Name: current.Key}) && s.countOpen(model.KindWant) < model.MaxOpenWants
+	if tick := current.Spec.Ticks.FindNext(s.state.LastTicks[current.Key]); !canFire || tick.IsZero() || s.environment.RealmTime.Sub(tick) <= time.Second {
+		return nil
+	}
+	return api.Errorf(api.CodePermissionDenied, "job %q has ticks of its previous schedule to fire", current.Info.Name)
 }
 
 // setTopology clears comparedCatalogs when the format version changes, so that jobs that needed the new version are imported.
