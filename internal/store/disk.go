@@ -4,15 +4,28 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"syscall"
 
 	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
-// DiskFull reports whether this node's free space is below the reserve, or its WAL gets
+// DiskFull reports whether this node's free space is below the reserve, or its WAL or a mirror gets
 // syscall.ENOSPC for another reason, such as a quota or a lack of inodes.
 func (s *Store) DiskFull() bool { return s.reserve.IsDiskFull() }
+
+// RequestSpaceProbe is machine.DiskReserve.RequestProbe.
+func (s *Store) RequestSpaceProbe() { s.reserve.RequestProbe() }
+
+// ObserveWriteError takes the result of a write to a mirror. If the free space does not
+// explain syscall.ENOSPC, a probe makes this node count as full, so that its peers take its roles.
+func (s *Store) ObserveWriteError(err error) {
+	if errors.Is(err, syscall.ENOSPC) && !s.DiskFull() {
+		slog.Warn("no space for a mirror", "error", err)
+		s.RequestSpaceProbe()
+	}
+}
 
 func (s *Store) runDiskMonitor(ctx context.Context) error {
 	for notify.SleepUntilTick(ctx, machine.DiskCheckInterval) == nil {
@@ -20,6 +33,7 @@ func (s *Store) runDiskMonitor(ctx context.Context) error {
 			return err
 		}
 		s.reserve.CheckFreeSpace()
+		s.reserve.ProbeSpace()
 		if err := s.publishDiskState(ctx); err != nil {
 			slog.Debug("cannot publish the disk state", "error", err)
 		}

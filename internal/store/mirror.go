@@ -116,6 +116,7 @@ func (h *historyMonitor) run(ctx context.Context) {
 				slog.Warn("cannot verify a mirror; retrying", "error", err)
 			}
 			hasFailed = true
+			h.store.ObserveWriteError(err)
 			h.store.requestRepair()
 			_ = notify.Sleep(ctx, retryInterval)
 			continue

@@ -103,6 +103,7 @@ func (s *Store) fillNextFile(logs []machine.Log) (failures error) {
 		segments, _ := s.machine.ListMissingSegments(log.History) // The log is open.
 		for _, segment := range segments {
 			isComplete, err := s.machine.FillSegment(log.History, segment)
+			s.ObserveWriteError(err)
 			if isComplete {
 				slog.Info("copied a segment from its other nodes", "log", log.Name, "first", segment.After.Position+1, "last", segment.End.Position)
 			}

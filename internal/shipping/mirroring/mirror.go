@@ -68,6 +68,7 @@ func (m *Mirror) syncLog() error {
 	defer m.syncStart.Store(nil)
 	isBlocked, err := m.Sync(time.Now)
 	if isBlocked {
+		m.set.store.RequestSpaceProbe()
 		time.AfterFunc(replica.MaxRetryDelay, m.requestSync)
 	}
 	return err
