@@ -185,7 +185,7 @@ func TestSlowLinkRarelyChangesThePrimary(t *testing.T) {
 	for name, test := range map[string]struct {
 		receiveRate    api.Position
 		maxChangeCount int
-	}{"stopped": {0, 0}, "shrinking backlog": {101, 0}, "growing backlog": {30, 9}} {
+	}{"stopped": {0, 0}, "shrinking backlog": {101, 0}, "growing backlog": {30, 6}} {
 		r := newPlannedRealm(3, 4, 1, 10_000)
 		r.runFor(time.Second)
 		require.LessOrEqual(t, r.runWithRates(3600, 100, func(string) api.Position { return test.receiveRate }), test.maxChangeCount, name)
