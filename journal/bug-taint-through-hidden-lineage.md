@@ -11,10 +11,17 @@ After the site had tainted its rollup, the old forecast satisfied a want: for a 
 - Ask for each instance with a want. An instance that had not been asked for before a cut would be unusable for every later cut.
 - Chosen: the step of a client's taint also sends a taint that names no instance. Headquarters applies it after the cascade, and the existing check of outgoing taints does the rest.
 
-It is sent only to a realm whose mirror is filtered, and not for instances that were built after the last contact, which headquarters cannot have read.
-The rebuilds after late events send none, or every late event would stop a cut-off site. Their instances are outdated, not wrong.
+It is sent only to a realm whose mirror is filtered. The rebuilds after late events send none: their instances are outdated, not wrong.
 
-**Tests.** `TestSiteUsesNothingThatItsTaintReachesThroughAHiddenPartition` and `TestTaintOfAnInstanceFromTheCutDelaysNoConsumerOfAHiddenPartition`.
+**A regression.** The first version waited for the confirmation without a limit. An independent model tester showed that a taint of an unrelated partition then stopped a cut-off site's
+forecasts for the whole cut, and that a chain of 41 partitions sent 41 confirmations. That is worse than the bug. Now the last step sends one, only while in contact, and it fails after 10 s.
+A limit by contact alone was rejected, because a confirmation can wait behind days of backlog on a link that is up.
+The same tester found that a taint from a client of headquarters sent none; it now does, and blocks hidden lineage while it is open.
 
-**Cost.** Availability. After a client has tainted an older instance, a cut-off site builds nothing from an instance of headquarters with a hidden ancestor, even an unrelated one,
-until the link heals or an admin abandons the confirmation. No format change: an earlier release refuses the confirmation at its import, which can precede the end of the cascade by a few steps, and lists it as `failed`.
+**Not fixed.** A site that is cut off, or over 10 s behind, still uses those instances until headquarters has its taint
+(`TestKnownIssueCutOffSiteUsesNothingThatItsTaintReachesThroughAHiddenPartition`). Only the exact option keeps both promises.
+
+**Tests.** `TestSiteUsesNothingThatATaintReachesThroughAHiddenPartition` and `TestCutOffSiteKeepsBuildingFromAHiddenLineageAfterATaint`.
+
+**Cost.** After a client's taint, instances with a hidden ancestor wait for a round trip, at most 10 s. No format change: an earlier release refuses the confirmation
+at its import, which can precede the end of the cascade by a few steps, and lists it as `failed`.

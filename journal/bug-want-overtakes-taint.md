@@ -16,10 +16,12 @@ Found by an independent model tester. Headquarters was applying a taint with a d
 
 The same tester tainted `site-01/forecast` at headquarters, and then wanted `site-02/plan`, which reads it through `hq/report`. The second site answered with the old run, for as long as the first was cut off.
 
-Waiting for every outgoing taint would let one cut-off site stop the requests for all others. So while a taint is open, the request follows the partition's recorded or declared inputs in the mirrors,
+Waiting for every outgoing taint would let one cut-off site stop the requests for all others. So the request follows the partition's recorded or declared inputs in the mirrors,
 and waits only if the lineage check blocks one. Taints for the want's own owner are left out, because that applies them first.
 
-**Test.** `TestWantForAThirdRealmUsesNothingThatTheRequesterHasTainted`.
+The first version checked only while a taint was open. Another independent model tester showed that an applied one still reaches through a cut-off realm.
 
-**Cost.** Such a want is refused with `unavailable`, not kept pending, until the cut ends. While any taint is open, a want for another realm reads its lineage, up to 10,000 streams.
+**Tests.** `TestWantForAThirdRealmUsesNothingThatTheRequesterHasTainted` and `TestWantForAThirdRealmUsesNothingThatAnAppliedTaintReachesThroughACutOffRealm`.
+
+**Cost.** Such a want is refused with `unavailable`, not kept pending, until the cut ends. Once a realm with remote inputs has had a taint, a want for another realm reads its lineage, up to 10,000 streams.
 Larger or hidden lineage and backfills are not checked; their instances are rebuilt once the taint arrives.

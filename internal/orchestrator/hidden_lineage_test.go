@@ -37,20 +37,21 @@ func runWithHiddenLineage(t *testing.T, test func(t *testing.T, hq, site *testRe
 	})
 }
 
-func TestSiteUsesNothingThatItsTaintReachesThroughAHiddenPartition(t *testing.T) {
-	for name, cutDuration := range map[string]time.Duration{"connected": 0, "cut off": 10 * time.Minute} {
-		t.Run(name, func(t *testing.T) {
-			runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
-				invalid := site.getPartition("site/forecast")
-				setLinkState(cutDuration == 0)
-				advanceTime(cutDuration)
-				require.Equal(t, api.TaintApplied, call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"}).State)
-				forecastID, planID := site.createWant("site/forecast"), site.createWant("site/plan")
-				site.build("site/summary/1")
-				advanceTime(cutDuration)
+func TestSiteUsesNothingThatATaintReachesThroughAHiddenPartition(t *testing.T) {
+	for _, requesterName := range []string{"site", "hq"} {
+		t.Run(requesterName, func(t *testing.T) {
+			runWithHiddenLineage(t, func(t *testing.T, hq, site *testRealm, setLinkState func(bool)) {
+				invalid, requester := site.getPartition("site/forecast"), map[string]*testRealm{"site": site, "hq": hq}[requesterName]
+				// The requests of hq arrive together.
+				setLinkState(false)
+				call(t, requester.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+				forecastID, planID := requester.createWant("site/forecast"), requester.createWant("site/plan")
+				if requester == site {
+					site.build("site/summary/1")
+				}
 				setLinkState(true)
-				require.NotEqual(t, invalid.RunID, site.awaitWant(forecastID, api.WantSatisfied).RunID)
-				site.awaitWant(planID, api.WantSatisfied)
+				require.NotEqual(t, invalid.RunID, requester.awaitWant(forecastID, api.WantSatisfied).RunID)
+				requester.awaitWant(planID, api.WantSatisfied)
 				site.requireRunCount("site/plan", 1)
 				require.Empty(t, call(t, site.ListTaints, api.BuildListRequest{State: string(api.TaintFailed)}).Taints)
 			})
@@ -58,12 +59,19 @@ func TestSiteUsesNothingThatItsTaintReachesThroughAHiddenPartition(t *testing.T)
 	}
 }
 
-func TestTaintOfAnInstanceFromTheCutDelaysNoConsumerOfAHiddenPartition(t *testing.T) {
-	runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
-		setLinkState(false)
-		advanceTime(10 * time.Minute)
-		site.build("site/rollup/2")
-		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/2"})
-		site.build("site/plan")
-	})
+func TestCutOffSiteKeepsBuildingFromAHiddenLineageAfterATaint(t *testing.T) {
+	for cutAge, maxDelay := range map[time.Duration]time.Duration{0: 15 * time.Second, time.Minute: 2 * time.Second} {
+		t.Run(cutAge.String(), func(t *testing.T) {
+			runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
+				site.build("site/summary/2")
+				setLinkState(false)
+				advanceTime(cutAge)
+				call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/2", NoRebuild: true})
+				require.LessOrEqual(t, len(call(t, site.ListTaints, api.BuildListRequest{State: string(api.TaintPending)}).Taints), 1)
+				id := site.createWant("site/plan")
+				advanceTime(maxDelay)
+				require.Equal(t, api.WantSatisfied, site.getWant(id).State)
+			})
+		})
+	}
 }

@@ -45,6 +45,17 @@ func TestKnownIssueCanceledWantGetsNoRunAfterAChangeOfLeaderDuringASecondCut(t *
 	})
 }
 
+func TestKnownIssueCutOffSiteUsesNothingThatItsTaintReachesThroughAHiddenPartition(t *testing.T) {
+	runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
+		setLinkState(false)
+		advanceTime(time.Minute)
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+		id := site.createWant("site/forecast")
+		advanceTime(time.Minute)
+		knownissue.ExpectFailure(t, site.getWant(id).State != api.WantSatisfied, "the site cannot tell which instances of headquarters its taint will reach")
+	})
+}
+
 func TestKnownIssueConsumerInAnotherRealmFinishesUnderContinuousArrivals(t *testing.T) {
 	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
 		site.applyJobs(hourlyRollupJob)

@@ -37,3 +37,27 @@ func TestWantForAThirdRealmUsesNothingThatTheRequesterHasTainted(t *testing.T) {
 		hq.awaitWant(orderedID, api.WantSatisfied)
 	})
 }
+
+func TestWantForAThirdRealmUsesNothingThatAnAppliedTaintReachesThroughACutOffRealm(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, third := startRealm(t, "hq"), startRealm(t, "third")
+		isLinkUp := linkRealms(hq, site)
+		linkRealms(hq, third)
+		site.applyJobs(newJob("forecast", "@hq/model"), newJob("summary", "@hq/report"))
+		hq.applyJobs(newJob("model"), newJob("report", "@site/forecast"))
+		third.applyJobs(newJob("plan", "@hq/report"))
+		for _, realm := range []*testRealm{hq, site, third} {
+			realm.startWorker("w", 1)
+		}
+		invalidPlan, invalidSummary := hq.build("third/plan"), hq.build("site/summary")
+		isLinkUp.Store(false)
+		require.Equal(t, api.TaintApplied, call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/model"}).State)
+		requireRefusal(t, hq.CreateWant, api.CreateWantRequest{Partition: "third/plan"}, api.CodeUnavailable, "until realm site has tainted")
+		// The cut-off realm imports the invalidation before this want.
+		orderedID := hq.createWant("site/summary")
+
+		isLinkUp.Store(true)
+		require.NotEqual(t, invalidPlan.RunID, hq.build("third/plan").RunID)
+		require.NotEqual(t, invalidSummary.RunID, hq.awaitWant(orderedID, api.WantSatisfied).RunID)
+	})
+}

@@ -2,6 +2,7 @@ package model
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
@@ -16,6 +17,15 @@ func (t TaintCreated) ParseRoots() (partition.Range, error) {
 		return partition.Range{}, nil
 	}
 	return partition.ParseRealmRange(t.Partition, api.MaxTaintPartitions)
+}
+
+// IsFromClient reports whether a client of this or another realm has created the taint.
+func (t *Taint) IsFromClient() bool {
+	id := t.ID
+	if _, originID, isImported := SplitImportedID(id); isImported {
+		id = TrimReusePrefix(originID)
+	}
+	return !strings.HasPrefix(id, GeneratedIDPrefix)
 }
 
 func (s *State) applyTaintEvent(id string, event api.Event) error {

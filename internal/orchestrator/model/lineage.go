@@ -30,6 +30,10 @@ type LineageCheck struct {
 	taints            openTaints
 	// lastOutgoingIDs has, by realm, the last taint that it has yet to apply.
 	lastOutgoingIDs map[string]string
+	// importedIDs has, by realm, the last open taint of one of its clients. That realm's later wants can precede the taint's last step.
+	importedIDs map[string]string
+	// orderedRealm imports this realm's invalidations before it acts on the request that is being checked. It may be empty.
+	orderedRealm string
 	// earlyWants has, by realm, the oldest EarlyWant of the taints that it has yet to apply.
 	earlyWants map[string]EarlyWant
 	// invalidatedRuns has, by realm, the results of readInvalidatedRuns.
@@ -65,22 +69,31 @@ func (s *State) NewLineageCheck() *LineageCheck {
 			earlyWants[owner] = *taint.EarlyWant
 		}
 	}
+	importedIDs := map[string]string{}
+	for _, taint := range SortByCreation(s.Taints) {
+		if origin, _, isImported := SplitImportedID(taint.ID); isImported && taint.IsFromClient() {
+			importedIDs[origin] = taint.ID
+		}
+	}
 	return &LineageCheck{
+		importedIDs:     importedIDs,
 		lastOutgoingIDs: lastOutgoingIDs, earlyWants: earlyWants, invalidatedRuns: map[string]map[string]bool{},
 		realm: s.Realm, lastTaintPosition: s.LastTaintPosition, isCascading: len(s.Taints) > 0, hasRemoteInputs: s.HasRemoteInputs,
 		taints: newOpenTaints(s), blockers: map[api.Instance]string{}, searches: map[api.Instance]*lineageSearch{},
 	}
 }
 
-// NewLineageCheckFor returns a check that omits the taints for owner, which applies those before a later request. It returns nil if no other taint is open.
+// NewLineageCheckFor returns a check that omits the taints for owner, which applies those before a later request. It returns nil if nothing can be blocked.
 func (s *State) NewLineageCheckFor(owner string) *LineageCheck {
 	view := *s
 	view.OutgoingTaints = maps.Clone(s.OutgoingTaints)
 	maps.DeleteFunc(view.OutgoingTaints, func(_ string, taint *Taint) bool { return partition.Realm(taint.Partition) == owner })
-	if len(view.Taints)+len(view.OutgoingTaints) == 0 {
+	if len(view.Taints)+len(view.OutgoingTaints) == 0 && (s.LastTaintPosition == 0 || !s.HasRemoteInputs) {
 		return nil
 	}
-	return view.NewLineageCheck()
+	check := view.NewLineageCheck()
+	check.orderedRealm = owner
+	return check
 }
 
 // CountResults returns the count of cached results.
@@ -175,6 +188,8 @@ func (c *LineageCheck) checkInstance(reader Reader, instance, consumer api.Insta
 	switch owner := partition.Realm(instance.Partition); {
 	case IsNotExported(err) && c.lastOutgoingIDs[owner] != "":
 		return c.describeOutgoingTaint(instance.Partition), nil, nil
+	case IsNotExported(err) && c.importedIDs[owner] != "":
+		return FormatMessage("it waits until taint %q has been applied, which may reach %s", c.importedIDs[owner], instance.Partition), nil, nil
 	case IsNotExported(err) && consumerRealm != owner:
 		// The partition is hidden, so its run ID is looked up in the invalidations, which consumerRealm may not have imported yet.
 		if runIDs, err := c.readInvalidatedRuns(reader, owner); !runIDs[instance.RunID] {
@@ -192,6 +207,8 @@ func (c *LineageCheck) checkInstance(reader Reader, instance, consumer api.Insta
 		return "", inputs, err
 	case !isLocal && record.recordedState != api.PartitionTainted:
 		// The local mirror of owner does not have the run of instance yet.
+		return "", nil, nil
+	case isLocal && consumerRealm == c.orderedRealm:
 		return "", nil, nil
 	case isLocal && consumerRealm == c.realm && !c.isCascading:
 		// Without an open taint, a local consumer of a tainted instance remains only after an admin has abandoned that taint.

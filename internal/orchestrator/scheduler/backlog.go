@@ -49,7 +49,7 @@ type backlogBound struct {
 func (s *Scheduler) inheritBacklogs() {
 	for _, origin := range s.topology.Mirrored {
 		mirror, current := s.topology.Statuses[origin], s.backlogs[origin]
-		isInContact := mirror.LastContact != nil && s.environment.RealmTime.Sub(*mirror.LastContact).Abs() <= maxContactGap
+		isInContact := s.isInContact(mirror)
 		switch {
 		case current == nil && isInContact && mirror.Position < mirror.SourcePosition:
 			s.backlogs[origin] = &backlog{bounds: []backlogBound{{sourcePosition: mirror.SourcePosition, isInherited: true}}}

@@ -19,6 +19,10 @@ type contactSample struct {
 	isUnreadable bool
 }
 
+func (s *Scheduler) isInContact(mirror api.MirrorStatus) bool {
+	return mirror.LastContact != nil && s.environment.RealmTime.Sub(*mirror.LastContact).Abs() <= maxContactGap
+}
+
 // recordImportedContact notes that every message of origin up to sample is imported.
 func (s *Scheduler) recordImportedContact(origin string, sample contactSample) {
 	current := s.backlogs[origin]

@@ -263,6 +263,7 @@ func (s *Scheduler) planRound() {
 		s.publishOpenItems()
 		s.expireRegistrations()
 		s.announceDeadlines()
+		s.expireConfirmations()
 		s.failWantsOfRetiredRealms()
 	}
 	s.planLeases()

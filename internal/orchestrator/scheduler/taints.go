@@ -3,7 +3,6 @@ package scheduler
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -25,10 +24,9 @@ func (s *Scheduler) planTaint() {
 	key := model.Key{Kind: model.KindTaint, Name: taint.ID}
 	s.attemptStep(key, func() error {
 		step := taintStep{state: s.state, reader: s.environment.Reader, taint: taint, batch: s.addDecision(key), generateID: s.generateID}
-		if err := step.buildBatch(); err != nil {
-			return err
-		}
-		return s.requestConfirmations(step.batch, taint, step.oldestRecordTime)
+		err := step.buildBatch()
+		s.requestConfirmations(step.batch, taint)
+		return err
 	})
 }
 
@@ -43,8 +41,6 @@ type taintStep struct {
 
 	progress  model.TaintAdvanced
 	readCount int
-	// oldestRecordTime is the earliest commit time among the records of progress.Instances.
-	oldestRecordTime time.Time
 }
 
 func (t *taintStep) buildBatch() error {
@@ -147,9 +143,6 @@ func (t *taintStep) taintInstance(instance api.Instance) error {
 		return err
 	}
 	t.progress.Instances = append(t.progress.Instances, api.Instance{Partition: instance.Partition, RunID: record.RunID})
-	if t.oldestRecordTime.IsZero() || head.Time.Before(t.oldestRecordTime) {
-		t.oldestRecordTime = head.Time
-	}
 	t.batch.Require(stream, head.Version)
 	if head.IsSealed {
 		return nil
