@@ -20,6 +20,9 @@ because it would otherwise hold an imported backfill for a whole cut.
 
 **A stall that the link survives** has no handshake, so the want could arrive before the report of the origin's end. For a message older than 2 s, the bound now follows the reports for 3 s.
 That is a margin and no proof: the link's protocol has no report that is known to follow the stall.
+That first held a want through the next cut, if the origin had reported later events within the 3 s, as another independent model tester showed.
+After 30 s without contact, the bound now returns to the end at the import (`TestWantThatHadItsWholeBacklogRunsDuringTheNextCut`).
+So a canceled want still runs if it overtakes the report after a stall, and a cut then interrupts the catch-up.
 
 **Tests.** `TestCanceledWantGetsNoRunAfterAChangeOfLeaderDuringTheCatchUp`, `TestNewLeaderOfACutOffSiteDelaysNoImportedBackfill`, `TestCanceledWantGetsNoRunIfItOvertakesTheReportOfItsBacklog`,
 `TestCanceledWantGetsNoRunIfItsCutHasInterruptedTheCatchUpOfAnother`, `TestCanceledWantGetsNoRunIfTheLinkHealsWithinAPoll`, `TestCanceledWantGetsNoRunAfterAnImportWithAnUnknownOutcome`,

@@ -222,11 +222,34 @@ func TestCanceledWantGetsNoRunIfItOvertakesTheReportOfItsBacklog(t *testing.T) {
 		site.store.UpdateMirror(t, prefix)
 		site.store.RecordContact(prefix)
 		advanceTime(1500 * time.Millisecond)
-		site.store.RecordContact(hq.store)
-		advanceTime(time.Minute)
+		// The link is up, and the backlog takes a minute.
+		for range 60 {
+			site.store.RecordContact(hq.store)
+			advanceTime(time.Second)
+		}
 		isLinkUp.Store(true)
 		hq.awaitWant(id, api.WantCanceled)
 		require.Empty(t, site.readRuns())
+	})
+}
+
+func TestWantThatHadItsWholeBacklogRunsDuringTheNextCut(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq := startRealm(t, "hq")
+		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
+		site.applyJobs(newJob("a"))
+		site.startWorker("w", 1)
+		advanceTime(time.Second)
+		isLinkUp.Store(false)
+		id := hq.createWant("site/a")
+		advanceTime(time.Minute)
+		isLinkUp.Store(true)
+		advanceTime(2 * time.Second)
+		isLinkUp.Store(false)
+		hq.appendReading("reported but not shipped", "{}")
+		site.store.RecordContact(hq.store)
+		advanceTime(time.Minute)
+		require.Equal(t, api.WantSatisfied, site.getWant(model.ImportedID("hq", id)).State)
 	})
 }
 

@@ -38,8 +38,10 @@ type backlogBound struct {
 	endVersion     api.Version
 	// isSourcePositionOutdated is true if a message arrived after the status had been read. The next poll's status includes it.
 	isSourcePositionOutdated bool
-	// reportDeadline is the monotonic time until which sourcePosition stays outdated.
-	reportDeadline time.Duration
+	// reportDeadline is the monotonic time until which sourcePosition stays outdated. Those reports can have events that
+	// follow the import, so without contact the bound returns to firstSourcePosition, which is the first of them.
+	reportDeadline      time.Duration
+	firstSourcePosition api.Position
 	// isInherited marks the bound for the wants that an earlier scheduler has imported.
 	isInherited bool
 }
@@ -80,7 +82,7 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 		s.recordImportedContact(origin, current.sampled)
 		current.sampled = contactSample{end: mirror.SourcePosition, contactTime: *mirror.LastContact}
 	}
-	if current.removeReachedBounds(mirror, messages, s.environment.Monotonic) {
+	if current.removeReachedBounds(mirror, messages, s.environment.Monotonic, s.isInContact(mirror)) {
 		s.releaseDelayedWants(current)
 	}
 	if len(messages.Events) > 0 {
@@ -94,11 +96,15 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 }
 
 // removeReachedBounds reports whether it has removed one.
-func (b *backlog) removeReachedBounds(mirror api.MirrorStatus, messages api.StreamPage, now time.Duration) (found bool) {
+func (b *backlog) removeReachedBounds(mirror api.MirrorStatus, messages api.StreamPage, now time.Duration, isInContact bool) (found bool) {
 	for index := range b.bounds {
 		bound := &b.bounds[index]
 		if bound.isSourcePositionOutdated || mirror.SourcePosition < bound.sourcePosition {
 			bound.sourcePosition, bound.isSourcePositionOutdated = mirror.SourcePosition, now < bound.reportDeadline
+		}
+		bound.firstSourcePosition = cmp.Or(bound.firstSourcePosition, bound.sourcePosition)
+		if bound.reportDeadline > 0 && !isInContact {
+			bound.sourcePosition = min(bound.sourcePosition, bound.firstSourcePosition)
 		}
 		if !bound.isSourcePositionOutdated && mirror.Position >= bound.sourcePosition {
 			bound.endVersion = cmp.Or(bound.endVersion, messages.LastVersion+1)
