@@ -19,7 +19,8 @@ The earlier fix covered only mirrors that are not placed. The planner blamed the
 
 Two designs were worked out and dropped. Blaming the primary after three followers have failed does not move the link. A timeout on the watermark cannot tell this fault from one large block on a slow uplink.
 Instead, a node pads one report a second to 9,000 bytes. A path that loses large packets then loses the reports, and every rule for unreachable peers applies.
-A node that a majority does not hear is not eligible for a link. One that hears no majority has no quorum, so the link that it dials does not displace the working one.
+A node that a majority does not hear is not eligible for a link. One that hears no majority accepts none, and dials with a low serial, so that it displaces no working link.
+It first counted as having no quorum. A tester showed that its link then refused all forwarded appends, even as the only route.
 
 ## A node with a hung disk kept the link
 

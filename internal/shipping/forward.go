@@ -147,7 +147,7 @@ func (f *forwarder) tryRoutes(ctx context.Context, view *plan.View, request plan
 		}
 	}
 	switch {
-	case len(routes) == 0 && !view.Local.HasQuorum:
+	case len(routes) == 0 && (!view.Local.HasQuorum || view.IsIsolated()):
 		return refuseForward(api.CodeUnavailable, "node %q has no route to realm %q and cannot reach a majority of realm %q", f.config.Node, owner, f.config.Realm)
 	case !complete || f.policy.FindUplink(owner) != nil || f.mirrors.FindMirror(owner) != nil && !f.policy.IsRelayed(owner):
 		refusals.Add(api.Errorf(api.CodeOwnerUnreachable, "realm %q has no working link toward realm %q; nothing was appended", f.config.Realm, owner))

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,8 +38,15 @@ func TestNodeNeedsToExchangeReportsWithAMajority(t *testing.T) {
 	}
 	require.True(t, deriveFlags(4, 2).Eligible)
 	require.False(t, deriveFlags(4, 3).Eligible)
-	require.True(t, deriveFlags(2, 0).HasQuorum)
-	require.False(t, deriveFlags(1, 0).HasQuorum)
+	require.False(t, deriveFlags(1, 0).Eligible)
+	require.True(t, deriveFlags(1, 0).HasQuorum, "its link may be the only route")
+}
+
+func TestLinkOfANodeThatHearsNoMajorityDisplacesNoOther(t *testing.T) {
+	healthy := makeView(makeReports(0, 0, 0), 0)
+	isolated := NewView(&Report{Node: "e", HasQuorum: true, Unreachable: voters[:4]}, nil)
+	require.Less(t, isolated.NextSerial("hq", startTime.Add(time.Hour)), healthy.NextSerial("hq", startTime))
+	require.False(t, isolated.AcceptsLinks())
 }
 
 func TestPaddedGossipFillsAJumboFrameAndDecodesUnchanged(t *testing.T) {

@@ -47,7 +47,7 @@ func (v *View) hasLongerLogThan(carrier *Report) bool {
 
 // AcceptsLinks reports whether this node should carry links that other realms dial.
 func (v *View) AcceptsLinks() bool {
-	return v.Local.Eligible || v.Local.HasQuorum && !slices.ContainsFunc(v.Reports, func(report *Report) bool { return report.Eligible })
+	return v.Local.Eligible || v.Local.HasQuorum && !v.IsIsolated() && !slices.ContainsFunc(v.Reports, func(report *Report) bool { return report.Eligible })
 }
 
 // ShouldClose reports whether this node should give up its link id.
@@ -60,9 +60,12 @@ func (v *View) ShouldClose(id LinkID) bool {
 }
 
 // NextSerial returns the Serial for a new link to realm. The realm's clock now
-// orders it after the links of unreachable nodes.
+// orders it after the links of unreachable nodes, unless this node is the isolated one.
 func (v *View) NextSerial(realm string, now time.Time) uint64 {
-	serial := uint64(max(now.UnixMicro(), 1))
+	serial := uint64(max(now.UnixMicro(), 2))
+	if v.IsIsolated() {
+		serial /= 2
+	}
 	for link := range v.Links() {
 		if link.Realm == realm && link.Dialed {
 			serial = max(serial, link.Serial+1)

@@ -66,14 +66,13 @@ func (h *Health) Update(now time.Time, state NodeState, local *Report, peers []*
 	h.isCaughtUp = h.isCaughtUp || h.confirmed && local.Holds(AdoptGenerations(h.bootOrigins, state.Origins))
 	h.updateTarget(now, local, peers)
 
+	local.HasQuorum = state.Confirmed && (state.HasLeader || now.Sub(h.leaderlessSince) < leaderlessTimeout)
 	local.CaughtUp, local.IsFull = h.isCaughtUp, !state.Writable
 	for _, member := range state.Members {
 		if member.Name != local.Node && !slices.ContainsFunc(peers, func(peer *Report) bool { return peer.Node == member.Name }) {
 			local.Unreachable = append(local.Unreachable, member.Name)
 		}
 	}
-	// Small messages can keep a node in Raft although it gets no report. It then dials a link of its own, which must count as degraded.
-	local.HasQuorum = state.Confirmed && (state.HasLeader || now.Sub(h.leaderlessSince) < leaderlessTimeout) && hasMajorityWithout(state.Members, local.Unreachable)
 	// If no node has caught up, only a link can supply what is missing.
 	isPeerCaughtUp := slices.ContainsFunc(peers, func(peer *Report) bool { return peer.CaughtUp })
 	local.Eligible = local.HasQuorum && state.Writable && (h.isCaughtUp || !isPeerCaughtUp) && now.Sub(h.targetTime) < applyTimeout

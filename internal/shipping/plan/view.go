@@ -84,6 +84,11 @@ func (v *View) FindReport(node string) *Report {
 	return nil
 }
 
+// IsIsolated reports whether this node lacks the reports of most members, which may have better links. Small messages can still keep it in Raft.
+func (v *View) IsIsolated() bool {
+	return !v.Local.Eligible && len(v.Local.Unreachable) >= len(v.Reports)
+}
+
 // LacksOnlyUnreachable reports whether every member without a report in the view is unreachable for all nodes that have one.
 func (v *View) LacksOnlyUnreachable() bool {
 	return !slices.ContainsFunc(v.Reports, func(report *Report) bool {
