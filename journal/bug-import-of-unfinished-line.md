@@ -15,10 +15,13 @@ If the file may grow, such a line is withheld, the other lines are imported, and
 The first version refused the whole file, which would have starved the import of any buffered writer. Exit status 0 was rejected, because a script could then delete a file whose last line was never stored.
 Requiring a line end in every file would refuse ordinary files from editors. The kernel gives no lease on another user's file, so that needs the flag.
 
+A tester then showed a regression: a file that had been imported whole, without a last line end, was stored again under `--overlap skip`, because the search no longer saw that line.
+The file is now also searched with it. `TestStoredFileWithoutALastLineEndIsNotImportedAgain` failed before.
+
 ## Test
 
 `TestUnfinishedLastLineOfAGrowingFileIsNotStored` and `TestLastLineWithoutALineEndIsStoredOnceItsWriterHasClosedTheFile` in `internal/cli/importer`. Both failed before.
 
 ## Cost
 
-One more copy of the input in the first pass over a growing file.
+One more pass over a file whose last line is withheld.

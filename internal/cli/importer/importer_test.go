@@ -275,6 +275,19 @@ func TestUnfinishedLastLineOfAGrowingFileIsNotStored(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestStoredFileWithoutALastLineEndIsNotImportedAgain(t *testing.T) {
+	f, options := newLogFixture(t), logOptions
+	options.Overlap = ""
+	_, err := Import(t.Context(), f.store, strings.NewReader("1\n2\n3"), options)
+	require.NoError(t, err)
+	summary, err := Import(t.Context(), f.store, strings.NewReader("1\n2\n3"), logOptions)
+	require.NoError(t, err)
+	require.Equal(t, Summary{DuplicateCount: 3, TotalCount: 3}, summary)
+	_, err = Import(t.Context(), f.store, strings.NewReader("1\n2\n3\n4\n5"), logOptions)
+	require.ErrorContains(t, err, "no line end")
+	require.Equal(t, "1\n2\n3\n4\n", f.readStream())
+}
+
 func TestLastLineWithoutALineEndIsStoredOnceItsWriterHasClosedTheFile(t *testing.T) {
 	f, options := newLogFixture(t), logOptions
 	options.Overlap, options.Fields.ID, options.Format = "", []string{"zone"}, FormatCSV

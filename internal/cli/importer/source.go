@@ -56,6 +56,8 @@ type source struct {
 	anchorVersion *api.Version
 	// hasNewAnchor is true if no earlier import has stored that anchor, and a concurrent one would duplicate it.
 	hasNewAnchor bool
+	// hasStoredAnchor is true if an earlier import has started to store the whole file under derived IDs.
+	hasStoredAnchor bool
 	// hasUnfinishedLine is true if a finishedLineReader has withheld the last line.
 	hasUnfinishedLine bool
 }
@@ -71,6 +73,32 @@ func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, erro
 	if isPipe := err != nil; isPipe {
 		return 0, nil
 	}
+	whole := *s
+	eventCount, err := s.checkFile(ctx, store, s.options.Overlap == OverlapSkip || isOpenForWriting(s.input))
+	if s.hasUnfinishedLine {
+		// An earlier import may have included that line, and then derived other IDs for all lines.
+		if _, err := seeker.Seek(s.start, io.SeekStart); err != nil {
+			return 0, err
+		}
+		switch wholeCount, wholeErr := whole.checkFile(ctx, store, false); api.CodeOf(wholeErr) {
+		case "":
+			if whole.hasStoredAnchor {
+				*s, eventCount, err = whole, wholeCount, nil
+			}
+		case api.CodeInvalidArgument, api.CodeFailedPrecondition: // No import has accepted the file with that line.
+		default:
+			return 0, wholeErr
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	_, err = seeker.Seek(s.start, io.SeekStart)
+	return eventCount, err
+}
+
+// checkFile reads the input to its end, and replaces it with a reader of the same bytes that needs a rewind.
+func (s *source) checkFile(ctx context.Context, store Appender, mayGrow bool) (_ int, err error) {
 	var (
 		digest     = sha256.New()
 		search     = overlapSearch{store: store}
@@ -82,7 +110,7 @@ func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, erro
 		derivesIDs bool
 	)
 	finishedLines := &finishedLineReader{input: file, format: s.options.Format}
-	if s.options.Overlap == OverlapSkip || isOpenForWriting(file) {
+	if mayGrow {
 		s.input = finishedLines
 	}
 	s.input = search.newSearchReader(ctx, io.TeeReader(s.input, &checksums))
@@ -116,9 +144,8 @@ func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, erro
 		s.anchorVersion, s.hasNewAnchor = search.findAnchorVersion(), search.anchor != nil
 	}
 	// Lines that are added from now on are not in the digest, and belong to the next import.
-	s.input = checksums.newVerifyingReader(file)
-	_, err = seeker.Seek(s.start, io.SeekStart)
-	return eventCount, err
+	s.input, s.hasStoredAnchor = checksums.newVerifyingReader(file), derivesIDs && search.anchor == nil
+	return eventCount, nil
 }
 
 // findIDPrefix returns the start of the derived ID of an event, or "" if it needs its own ID.
