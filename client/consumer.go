@@ -166,6 +166,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 	c.acknowledged.Store(&processedEvent{})
 	c.scanned.Store(&scanProgress{})
 	c.saving, c.stopSaving = context.WithCancelCause(context.WithoutCancel(ctx))
+	go c.watchGrants(c.saved)
 	go c.saveContinuously()
 	return c, nil
 }
@@ -307,6 +308,9 @@ func (c *Consumer) Acknowledge(event api.Event) {
 func (c *Consumer) Close() error {
 	c.stopSaving(nil)
 	<-c.saverStopped
+	if err := c.findGrantError(); err != nil {
+		return err
+	}
 	for c.hasUnsavedCursor() {
 		if err := c.saveCursor(context.WithoutCancel(c.saving)); err != nil {
 			return err

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,12 +15,12 @@ import (
 // grantedStore reports the read grants of its user.
 type grantedStore struct {
 	api.Store
-	readPrefixes []string
+	readPrefixes atomic.Pointer[[]string]
 }
 
 func (s *grantedStore) Status(ctx context.Context) (api.Status, error) {
 	status, err := s.Store.Status(ctx)
-	status.ReadPrefixes = s.readPrefixes
+	status.ReadPrefixes = *s.readPrefixes.Load()
 	return status, err
 }
 
@@ -30,7 +31,7 @@ func TestConsumerPassesNoEventThatItsUserCanNoLongerRead(t *testing.T) {
 		request.Filter.StreamPrefix = "hq/s"
 		store := &grantedStore{Store: f.store}
 		openConsumer := func(readPrefixes ...string) (*client.Consumer, error) {
-			store.readPrefixes = readPrefixes
+			store.readPrefixes.Store(&readPrefixes)
 			return client.OpenConsumer(t.Context(), store, "warehouse", request)
 		}
 		consumer, err := openConsumer("hq/consumer/", "hq/other", "hq/sensor", "hq/stock")
@@ -38,7 +39,7 @@ func TestConsumerPassesNoEventThatItsUserCanNoLongerRead(t *testing.T) {
 		events := f.openConsumer(request).events
 		consumer.Acknowledge(events[0])
 		time.Sleep(time.Minute)
-		store.readPrefixes = []string{"hq/consumer/", "hq/sensor"}
+		store.readPrefixes.Store(&[]string{"hq/consumer/", "hq/sensor"})
 		consumer.Acknowledge(events[1])
 		require.Equal(t, api.CodePermissionDenied, api.CodeOf(consumer.Close()))
 
@@ -49,5 +50,29 @@ func TestConsumerPassesNoEventThatItsUserCanNoLongerRead(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, consumer.Close())
 		require.Equal(t, []string{"b"}, f.openConsumer(request).eventIDs)
+	})
+}
+
+func TestQuietFollowerStopsWhenItsUserLosesASelectedGrant(t *testing.T) {
+	runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+		store := &grantedStore{Store: f.store}
+		store.readPrefixes.Store(&[]string{"hq/consumer/", "hq/order/", "hq/stock/"})
+		consumer, err := client.OpenConsumer(t.Context(), store, "warehouse", api.ReadEventsRequest{Wait: true, Filter: api.Filter{StreamPrefix: "h*/stock/"}})
+		require.NoError(t, err)
+		defer consumer.Close()
+		readError := make(chan error, 1)
+		go func() {
+			for _, err := range consumer.ReadPages(t.Context()) {
+				if err != nil {
+					readError <- err
+				}
+			}
+		}()
+		for expectedCount, remaining := range []string{"hq/stock/", "hq/order/"} {
+			store.readPrefixes.Store(&[]string{"hq/consumer/", remaining})
+			time.Sleep(time.Minute)
+			require.Len(t, readError, expectedCount)
+		}
+		require.Equal(t, api.CodePermissionDenied, api.CodeOf(<-readError))
 	})
 }

@@ -9,4 +9,5 @@ The first version took an absent list for "everything". A node of the first rele
 
 `TestConsumerPassesNoEventThatItsUserCanNoLongerRead` in `client` failed before.
 
-Cost: after a deliberate removal of a grant, the consumer needs a new name. A grant that is removed and restored between two saves still goes unnoticed.
+Cost: after a deliberate removal of a grant, the consumer needs a new name. A quiet follower saves nothing, as a tester showed, so one of a limited user also checks every 5 s
+(`TestQuietFollowerStopsWhenItsUserLosesASelectedGrant`). A grant that is removed and restored between two checks still goes unnoticed.

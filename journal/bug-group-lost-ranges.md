@@ -8,7 +8,8 @@ After any restore of the group's realm, the model discarded all events of that r
 The refusal for a member that had joined in another history had a constant range.
 
 It now asks the node where the two histories part. The position after the group's last record would have been simpler, but is wrong for the second member, once the first has reset the group.
-`TestRunningMemberLosesOnlyTheEventsThatARestoreHasLost` failed before.
+After a second restore the node does not know the member's history. A first fallback to the last record was too short if that restore used a newer backup, as a tester showed,
+so the range then starts at 1 and the advice is `--to start`. `TestRunningMemberLosesOnlyTheEventsThatARestoreHasLost` failed before.
 
 ## A reset passed the losses of realms that nobody was told about
 

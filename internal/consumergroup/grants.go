@@ -35,8 +35,9 @@ func listRequiredPrefixes(settings *api.GroupSettings) []string {
 	}
 	required := intersectPrefixes(intersectPrefixes([]string{filter.LiteralPrefix()}, originPrefixes), settings.ReadPrefixes)
 	return slices.DeleteFunc(required, func(prefix string) bool {
-		_, name := api.SplitStream(prefix)
-		return strings.HasPrefix(name, api.ConsumerStreamPrefix)
+		realm, name, hasRealm := strings.Cut(prefix, "/")
+		isUnselected := hasRealm && (!filter.SelectsRealm(realm) || len(intersectPrefixes([]string{prefix}, []string{filter.ResolveFor(realm).StreamPrefix})) == 0)
+		return isUnselected || strings.HasPrefix(name, api.ConsumerStreamPrefix)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func (g *group) loadState(ctx context.Context) error {
 		page.History, _, err = readOwnHistory(ctx, g.store, g.streamName())
 	}
 	if err == nil {
-		err = g.pinHistory(ctx, page.History, page.Events)
+		err = g.pinHistory(ctx, page.History)
 	}
 	if err != nil || len(page.Events) == 0 {
 		return err
@@ -114,8 +115,7 @@ func (g *group) loadState(ctx context.Context) error {
 
 // pinHistory sets g.history, or returns an error if latest differs from it. A member must not continue in
 // another history even if the group is usable there, because another process may have created it again.
-// The parameter lastRecords has the last event of the group's stream, if that was read.
-func (g *group) pinHistory(ctx context.Context, latest api.HistoryID, lastRecords []api.Event) error {
+func (g *group) pinHistory(ctx context.Context, latest api.HistoryID) error {
 	if g.history = cmp.Or(g.history, latest); g.history == latest {
 		return nil
 	}
@@ -129,11 +129,13 @@ func (g *group) pinHistory(ctx context.Context, latest api.HistoryID, lastRecord
 	if found, isAPIError := errors.AsType[*api.Error](err); isAPIError && found.Lost != nil {
 		lost.First = found.Lost.First
 	}
-	if lost.First == 1 && len(lastRecords) > 0 && lastRecords[0].History != latest {
-		lost.First = lastRecords[0].Position + 1 // As in checkUsable: a second restore of one backup does not know the history of the first.
+	advice := "discard what was derived from those, then join again"
+	if lost.First == 1 {
+		// The saved tokens may be of a history that this member has never read.
+		advice = fmt.Sprintf("discard all that was derived, run `realmlog group reset %s --to start` if the group still exists, then join again", g.name)
 	}
-	refusal := api.Errorf(api.CodeFailedPrecondition, "realm %q has another history than %s, in which this member joined group %q, so it may have processed lost events; "+
-		"discard what was derived from those, then join again", g.status.Realm, g.history, g.name)
+	refusal := api.Errorf(api.CodeFailedPrecondition, "realm %q has another history than %s, in which this member joined group %q, so it may have processed lost events; %s",
+		g.status.Realm, g.history, g.name, advice)
 	refusal.Lost = &lost
 	return refusal
 }
@@ -188,7 +190,7 @@ func (g *group) appendChange(ctx context.Context, next state) error {
 		Events: []api.NewEvent{{ID: api.NewID(), Type: recordEventType, Data: data}},
 	})
 	if err == nil {
-		err = g.pinHistory(ctx, results[0].History, nil)
+		err = g.pinHistory(ctx, results[0].History)
 	}
 	if err == nil {
 		next.version = results[0].LastVersion

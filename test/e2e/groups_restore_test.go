@@ -90,7 +90,7 @@ func TestMembersAndConsumersWithAHistoryStopAfterAnotherInit(t *testing.T) {
 func TestRunningMemberLosesOnlyTheEventsThatARestoreHasLost(t *testing.T) {
 	local := startRestoreFleet(t, 1)
 	local.Cut("site-01")
-	beforeGroup := local.appendBatch(100, 1).Position
+	local.appendBatch(100, 1)
 	joinGroup := func() string {
 		return "polled/members/" + local.callGroup(http.StatusOK, "polled/members", `{}`) + "/poll"
 	}
@@ -111,9 +111,9 @@ func TestRunningMemberLosesOnlyTheEventsThatARestoreHasLost(t *testing.T) {
 	local.callGroup(http.StatusOK, "polled/reset", `{"to": "saved"}`)
 	require.Equal(t, firstLost, readFirstLost())
 
-	// A second restore of the same file does not know the history of the first, so the range starts after the group's last record.
+	// A second restore does not know the history of the first, which may have parted anywhere.
 	poll = joinGroup()
 	local.restoreBackup("site-01", path)
-	require.Greater(t, readFirstLost(), beforeGroup)
-	require.LessOrEqual(t, readFirstLost(), firstLost)
+	require.EqualValues(t, 1, readFirstLost())
+	require.Contains(t, string(local.callHTTP(http.StatusConflict, http.MethodPost, "site-01-1", "/v1/groups/"+poll, "application/json", []byte(`{}`))), "--to start")
 }
