@@ -16,4 +16,5 @@ Both now look for a manifest of the history that the backup records as archived.
 
 **Tests.** `TestNothingIsArchivedToAStoreThatLacksTheArchive`, `TestRestoredHeadquartersRefusesAnEmptyMountPoint`.
 
-**Cost.** Uploads to a replaced bucket need that object, also after a restore. A realm's very first upload cannot detect a missing mount, nor can that after a restore of only its own log.
+**Cost.** Uploads to a replaced bucket need that object, also after a restore. A realm's very first upload cannot detect a missing mount.
+A backup of only the own log, or a salvage without Raft state, does not record whether the realm was archived. A tester restored both against an empty mount point, so those need that object too.

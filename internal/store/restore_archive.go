@@ -64,7 +64,7 @@ func (s *Store) openRestorePoint(history api.HistoryID) (restoreSource, error) {
 func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 	points, err := machine.ListPointsForBackup(s.archive, file.Manifest)
 	isMissing := false
-	if err == nil && len(points) == 0 && file.Manifest.WasArchived() {
+	if err == nil && len(points) == 0 && (file.Manifest.WasArchived() || !file.IsFull) { // A partial backup does not record its archive.
 		var isNewArchive bool
 		isNewArchive, err = s.archive.IsNewArchive(s.lifetime)
 		isMissing = !isNewArchive

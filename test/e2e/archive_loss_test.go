@@ -47,9 +47,11 @@ func TestRestoredHeadquartersRefusesAnEmptyMountPoint(t *testing.T) {
 	local.waitUntilArchived()
 	path := filepath.Join(t.TempDir(), "hq.backup")
 	local.requireSuccess("hq", "backup", path)
+	local.requireSuccess("hq", "backup", "--realm", "hq", path+".own")
 	local.Stop("hq-1")
 	remount := local.unmountArchive()
 	local.replaceAllDisks("hq")
+	local.requireFailure("mount its filesystem", "hq", "restore", path+".own", "--yes")
 	local.requireFailure("mount its filesystem", "hq", "restore", path, "--yes")
 	local.runRestore("hq", path, "--yes", "--ignore-copies", "*")
 	local.WaitForStatus("hq-1", func(status api.Status) bool {
