@@ -224,6 +224,9 @@ func (m *monitor) followRedirect(source api.Status, name string) {
 	r := m.router
 	target := r.nodes.findMember(source, name)
 	if target == nil {
+		target = r.nodes.identifyEndpoints(m.session.ctx, name)
+	}
+	if target == nil {
 		return
 	}
 	answer := r.nodes.probeNode(m.session.ctx, target, redirectProbeTimeout)

@@ -125,6 +125,17 @@ func (s *nodeSet) findMember(status api.Status, name string) *node {
 	return nil
 }
 
+// identifyEndpoints probes the endpoints that have never answered, and returns that of the member name, or nil.
+// A survey ends with a majority, and an endpoint behind a proxy has no address that a status lists.
+func (s *nodeSet) identifyEndpoints(ctx context.Context, name string) *node {
+	for _, known := range s.listNodes() {
+		if name != "" && known.loadName() == "" && s.probeNode(ctx, known, redirectProbeTimeout).status.Node == name {
+			return known
+		}
+	}
+	return nil
+}
+
 // survey probes every node concurrently and returns the best one. It ends when a
 // majority has answered and the best is the leader, or about probeTimeout after the first answer.
 func (s *nodeSet) survey(ctx context.Context, probeTimeout time.Duration) (answer, error) {

@@ -44,6 +44,7 @@ var faultyRoleSets = []struct {
 var defaultLastingCases = []string{
 	"restart_loop/link_node_and_follower/site-01",
 	"stalled_disk/leader_and_link_node/hq",
+	"outbound_partition/leader/site-01",
 	"lost_large_messages/follower/hq",
 	"inbound_partition/link_node/hq",
 	"inbound_partition/leader_and_link_node/site-01",
