@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
@@ -61,9 +62,9 @@ func (r *realmTest) commitMarker(node *simulation.Node, text string) []byte {
 
 func TestMajorityWithDamagedEarlierRecordsElectsOnlyAPeerWithAllEntries(t *testing.T) {
 	r, a, b, c, d, e := bootstrapFiveNodes(t)
-	e.CutPower()
 	marker := r.commitMarker(a, "early entry")
 	r.RunFor(time.Second)
+	e.CutPower()
 	r.commit(a)
 	r.RunFor(time.Second)
 	simulation.CutPower(a, b, c, d)
@@ -74,6 +75,25 @@ func TestMajorityWithDamagedEarlierRecordsElectsOnlyAPeerWithAllEntries(t *testi
 	require.True(t, a.Status().Damaged)
 	simulation.CutPower(a, b, c)
 	r.requireWholeHistory(a, b, c, d, e)
+}
+
+func TestKnownIssueRecordsOfSeveralDamagedWALsAreNotCombined(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	nodes := r.bootstrapRealm(3)
+	var markers [][]byte
+	for _, node := range nodes {
+		markers = append(markers, r.commitMarker(nodes[0], "entry for "+node.Name))
+		r.RunFor(time.Second)
+	}
+	r.commit(nodes[0])
+	r.RunFor(time.Second)
+	simulation.CutPower(nodes...)
+	for index, node := range nodes {
+		r.damageEarlierRecord(node, markers[index])
+	}
+	simulation.StartNodes(nodes...)
+	r.RunFor(6 * gracePeriod)
+	knownissue.ExpectFailure(t, r.realm.FindLeader() != nil, "a realm in which every node has another damaged WAL record elects no leader")
 }
 
 func TestOldFilesWithADamagedRecordGiveNoVote(t *testing.T) {

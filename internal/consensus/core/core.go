@@ -35,7 +35,6 @@ type Core struct {
 
 	peers      peerTable
 	recovery   recovery
-	reassembly reassembly
 	election   election
 	leadership leadership
 	proposals  proposalQueue
@@ -90,7 +89,6 @@ func New(config Config, stored *wire.Record, machineLost bool) *Core {
 	c.environment = environment{config: config.withDefaults(), id: wire.NodeID(config.Node)}
 	c.peers = peerTable{environment: &c.environment, state: &c.state}
 	c.recovery = recovery{environment: &c.environment, peers: &c.peers, state: &c.state}
-	c.reassembly = newReassembly(stored.Salvaged, c.config.GracePeriod)
 	c.proposals = proposalQueue{environment: &c.environment}
 	if stored.Checkpoint != nil {
 		c.log.reset(*stored.Checkpoint)
@@ -170,7 +168,6 @@ func (c *Core) tick() {
 	c.probePeers()
 	c.advanceRecovery()
 	c.advanceBootstrap(true)
-	c.reassembleLog()
 	c.commitLearnedMembership()
 	c.persistCommitIfIdle()
 	if c.isLeader() {
@@ -224,8 +221,6 @@ func (c *Core) Receive(from string, message wire.Message) {
 		c.receiveForward(sender, message.Forward)
 	case message.Control.Snapshot != nil:
 		c.receiveSnapshot(sender, message.Control.Snapshot)
-	default:
-		c.receiveReassemblyControl(sender, message.Control)
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 //
 // A node whose WAL was corrupt before its last record has lost its whole log, but keeps that
 // summary as its floor. That floor is never lowered, and the node answers no read until it has caught up.
-// If no peer has the whole log, see reassembly.
 
 // findSuffixDamage returns the node's damage, or 0 if it has any for which a vote floor does not suffice.
 func (r *recovery) findSuffixDamage() wire.Damage {

@@ -81,7 +81,7 @@ func Open(options Options) (*Disk, *wire.Record, error) {
 	lost := errors.Is(err, bincodec.ErrCorrupt)
 	var salvaged *wire.Record
 	if lost {
-		salvaged = d.salvageState(d.WALDirectory())
+		salvaged = d.salvageState()
 		options.Logger.Error("the WAL is damaged; this node catches up from its peers", "has_vote_floor", salvaged != nil, "error", err)
 		stored, err = d.replaceWAL()
 	}
@@ -103,7 +103,6 @@ func Open(options Options) (*Disk, *wire.Record, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, d.Close())
 	}
-	d.reloadSalvagedLog(stored)
 	d.openApplied(stored)
 	return d, stored, nil
 }

@@ -18,9 +18,6 @@ type Control struct {
 	Prepare  *Prepare  `json:"prepare,omitempty"`
 	Request  *Request  `json:"request,omitempty"`
 	Response *Response `json:"response,omitempty"`
-	// A release without these two fields ignores them.
-	FragmentRequest *FragmentRequest `json:"fragment_request,omitempty"`
-	Fragments       *Fragments       `json:"fragments,omitempty"`
 }
 
 // Probe asks for an Answer. The epochs in its Header register the sender's boot.

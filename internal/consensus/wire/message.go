@@ -66,7 +66,7 @@ const (
 // IsBulk reports whether messages of this kind can be large. They use their own
 // connection, so that they never delay a heartbeat.
 func (m *Message) IsBulk() bool {
-	return m.Raft.GetType() == raftpb.MsgApp || m.Forward != nil || m.Control != nil && (m.Control.Snapshot != nil || m.Control.Fragments != nil)
+	return m.Raft.GetType() == raftpb.MsgApp || m.Forward != nil || m.Control != nil && m.Control.Snapshot != nil
 }
 
 // EstimateBytes returns the approximate length of the encoding.
@@ -78,11 +78,6 @@ func (m *Message) EstimateBytes() int {
 	}
 	if m.Control != nil && m.Control.Snapshot != nil {
 		total += len(m.Control.Snapshot.Checkpoint.Manifest)
-	}
-	if m.Control != nil && m.Control.Fragments != nil {
-		for _, fragment := range m.Control.Fragments.Entries {
-			total += headerBytes + len(fragment.Data)
-		}
 	}
 	return total
 }

@@ -88,8 +88,6 @@ type Record struct {
 	Entries []*raftpb.Entry
 	// Dropped is not encoded. The writer preserves it elsewhere before it writes the record.
 	Dropped Dropped
-	// Salvaged is not encoded. Package disk sets it in the fold of a WAL that has replaced a corrupt one.
-	Salvaged *SalvagedLog
 }
 
 // Dropped is what a Record removes from the log without a commit.

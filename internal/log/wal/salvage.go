@@ -8,7 +8,7 @@ import (
 
 // Salvage passes the valid records of a log that Open has refused to visit, in order and with gaps. It returns
 // the summary of the last record, or nil unless that record is certainly the last one synced. It changes nothing.
-func Salvage(fs vfs.FS, directory string, visit func(Sequence, []byte)) (summary []byte, err error) {
+func Salvage(fs vfs.FS, directory string, visit func([]byte)) (summary []byte, err error) {
 	l := &Log{fs: fs, directory: directory}
 	names, err := fs.List(directory)
 	if err != nil {
@@ -39,7 +39,7 @@ func Salvage(fs vfs.FS, directory string, visit func(Sequence, []byte)) (summary
 }
 
 // salvageFile is scanFile that skips damage. A file with an invalid header, or without sector checksums, has only a damaged tail.
-func (l *Log) salvageFile(number uint64, visit func(Sequence, []byte)) (scannedFile, error) {
+func (l *Log) salvageFile(number uint64, visit func([]byte)) (scannedFile, error) {
 	file := scannedFile{openFile: &openFile{number: number}}
 	content, err := vfs.SalvageFile(l.fs, l.formatPath(number, fileSuffix))
 	if err != nil && !errors.Is(err, vfs.ErrUnreadable) {
@@ -57,7 +57,7 @@ func (l *Log) salvageFile(number uint64, visit func(Sequence, []byte)) (scannedF
 		if !found {
 			break
 		}
-		visit(sequence, payload)
+		visit(payload)
 		l.lastSequence, tail = sequence, rest
 	}
 	file.offset = int64(len(content) - len(tail))
