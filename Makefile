@@ -95,6 +95,8 @@ audit:
 		-faults restore,kill,pause,disk,partition,outage $(AUDIT_FLAGS)
 	go test ./test/fault -run TestSoak -v -count 1 -timeout 0 -sites 2 -nodes 3 -hq-storage-nodes 2 -retention -group-members 3 \
 		-extended-rate 15 -rate 30 -batch-events 200 -faults kill,pause,disk,partition,outage,link $(AUDIT_FLAGS)
+	go test ./test/fault -run TestSoak -v -count 1 -timeout 0 -sites 2 -random-topology=false -seed 1 -required-counts unroutable_append/owner_unreachable \
+		-faults kill,pause,disk,partition,outage,clock,worker,link $(AUDIT_FLAGS)
 	go test ./test/e2e -run TestRandomOperations -v -count 1 -timeout 0 -operations.duration 2m
 
 .PHONY: lint-python

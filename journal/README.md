@@ -135,6 +135,7 @@ Each `bug-*.md` describes one bug: who found it, its cause, its fix, its test an
 | --- | --- |
 | [simulation](simulation.md) | What is simulated, and which bugs did it find? |
 | [fault-suite](fault-suite.md) | Which promises are checked on real processes? |
+| [lasting-faults](lasting-faults.md) | Does service resume while a node stays faulty? |
 | [intermittent-failures](intermittent-failures.md) | What failed when the suite ran on many machines at once? |
 | [long-runs](long-runs.md) | What did the long fault runs and 100,000-seed rounds find? |
 | [restore-checks](restore-checks.md) | How are promises checked across restores, and what did that find? |

@@ -22,3 +22,9 @@ Rewinding one realm per reset needs no new syntax, but the members of different 
 ## Cost
 
 A program that resets by itself must handle that refusal. Two helpers of the fault tests do so now.
+
+## Still open
+
+A tester showed that a member which is stopped during a second restore, from a newer backup than the first, still gets the range after the group's last record, which is too short.
+A join does not name the history in which its application has last read, and the restored realm has no trace of the one in between. No fix was attempted yet; it needs that history as a parameter of the join.
+`TestKnownIssueMemberThatJoinsAfterASecondRestoreLearnsAllLostEvents` shows it.

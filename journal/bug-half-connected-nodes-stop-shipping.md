@@ -38,3 +38,8 @@ The lasting faults `inbound_partition` and `lost_large_messages` failed before o
 
 The change shifted the timing of `TestAMajorityOfSalvagesHasEveryAcknowledgedAppend`, which then failed. It counted an append only among a node's uncommitted entries, and not in its
 committed log, so it also failed on 17 of 200 seeds without the change. It now counts both on ten seeds, and still requires a seed on which a majority has the append only uncommitted.
+
+## Still open
+
+A tester swapped the ends: a site reaches only one node of headquarters, and that node reaches only the leader. It refuses the link, because it sees an eligible peer. The first release accepted it.
+No fix was attempted yet; the dialing end would have to say that it has tried every address. `TestKnownIssueHalfConnectedNodeAcceptsTheOnlyLinkOfASite` shows it.

@@ -8,4 +8,4 @@ The [test of lasting faults](lasting-faults.md), which a model wrote, found thes
 | Two nodes of a site hear no peer, but reach headquarters | The healthy nodes receive no event of headquarters. | The logs show that they keep trying to copy from a faulty node, which has opened a link. It has the longest copy. | `inbound_partition/leader_and_link_node/site-01`; [fixed](bug-half-connected-nodes-stop-shipping.md) |
 | The node with the link, or the leader, has no inode for a mirror's next segment | The realm's mirror stops, or all builds between the two realms do. | Only the reserve and the WAL make a disk count as full, so the node keeps its roles. | `no_inodes_at_segment_end`; [fixed](bug-mirror-without-inodes.md) |
 | The leader's links drop large messages | It stepped down after 9.4 and 10.9 s in two of four runs, instead of 3 s. | [Fixed](bug-leader-misses-large-appends.md). Six runs then passed, with interruptions of 3.3 to 9.5 s on a loaded host. | `make test-lasting-faults LASTING_FAULTS=lost_large_messages/leader` |
-| The leader's messages reach no peer | In one of five runs, builds stopped for 11 s, although a new leader served after 1 s. | Not found. A guess is that the worker keeps reading from the old leader. | `TestKnownIssueBuildsResumeLateAfterTheLeaderIsCutOffFromItsPeers` |
+| The leader's messages reach no peer | In one of five runs, builds stopped for 11 s, although a new leader served after 1 s. | The worker ignored the redirect to the new leader. | `outbound_partition/leader/site-01`; [fixed](bug-redirect-to-unidentified-endpoint.md) |

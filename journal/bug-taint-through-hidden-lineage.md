@@ -25,3 +25,6 @@ The same tester found that a taint from a client of headquarters sent none; it n
 
 **Cost.** After a client's taint, instances with a hidden ancestor wait for a round trip, at most 10 s. No format change: an earlier release refuses the confirmation
 at its import, which can precede the end of the cascade by a few steps, and lists it as `failed`.
+
+A tester found one more open case, without a cut. Headquarters taints its own partition, whose lineage leads through the site, then through a partition that is not exported, and back to the site.
+A want that follows at once gets the old instance, because the site cannot follow the invalidation that it imports. No fix was attempted yet.

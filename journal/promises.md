@@ -441,3 +441,7 @@ limits.md
 - With a budget disks stay at a fixed size; a quota counts as a full disk; reverse proxy works without sticky routing. (operations.md)
 - Certificates, users and revocations reload within 2 s; an older CRL undoes nothing; certificates from before `user add`/`remove` are refused; workers write only for their user's runs; `retire` needs admin. (security.md)
 - HQ shows each site's health within about 5 s, also without its majority, with the listed problems; `/readyz` is 200 with a cut uplink. (monitoring.md)
+- The last CSV row or raw number of a file that may grow is withheld; imports without a condition wait for each other on one host. (cli.md)
+- A named consumer refuses a network socket, and a user who has lost a selected grant; a reset that passes the losses of several realms must name them. (cli.md, go-client.md, groups.md)
+- A site deletes its filtered copy only as far as it is archived; `new-archive` works after deletions; a partial salvage names what it lacks. (retention.md, archive.md, backup.md)
+- Service resumes within 10 s while one or two nodes of five stay faulty; a full node reads and archives mirrors through its peers. (test/README.md, operations.md)

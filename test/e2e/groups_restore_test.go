@@ -12,6 +12,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -116,4 +117,26 @@ func TestRunningMemberLosesOnlyTheEventsThatARestoreHasLost(t *testing.T) {
 	local.restoreBackup("site-01", path)
 	require.EqualValues(t, 1, readFirstLost())
 	require.Contains(t, string(local.callHTTP(http.StatusConflict, http.MethodPost, "site-01-1", "/v1/groups/"+poll, "application/json", []byte(`{}`))), "--to start")
+}
+
+func TestKnownIssueMemberThatJoinsAfterASecondRestoreLearnsAllLostEvents(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.Cut("site-01")
+	arguments := []string{"replay", "--json", "--stream-prefix", forkedStream, "--group", "model"}
+	local.requireSuccess("site-01", arguments...)
+	olderPath := local.createBackup("site-01")
+	local.appendBatch(100, 20)
+	local.requireSuccess("site-01", arguments...)
+	newerPath := local.createBackup("site-01")
+
+	local.restoreBackup("site-01", olderPath)
+	local.callGroup(http.StatusOK, "model/reset", `{"to": "saved"}`)
+	lostPosition := local.appendBatch(200, 1).Position
+	require.Equal(t, []string{"200"}, extractPrintedIDs(local.requireSuccess("site-01", arguments...)))
+
+	local.restoreBackup("site-01", newerPath)
+	var answer struct{ Error api.Error }
+	settings := fmt.Appendf(nil, `{"stream_prefix": %q}`, forkedStream)
+	require.NoError(t, json.Unmarshal(local.callHTTP(http.StatusConflict, http.MethodPost, "site-01-1", "/v1/groups/model/members", "application/json", settings), &answer))
+	knownissue.ExpectFailure(t, answer.Error.Lost.First <= lostPosition, "a join does not say in which history its application has last read")
 }

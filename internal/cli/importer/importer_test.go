@@ -275,6 +275,16 @@ func TestUnfinishedLastLineOfAGrowingFileIsNotStored(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestWithheldRowForASealedStreamRefusesNoOtherRow(t *testing.T) {
+	f := newLogFixture(t)
+	_, err := Import(t.Context(), f.store, strings.NewReader(`{"stream":"hq/sensor/1","seal":true}`), Options{Type: "T", ExpectedVersion: api.AnyVersion})
+	require.NoError(t, err)
+	options := Options{Stream: "hq/sensor/", Type: "T", Format: FormatCSV, Fields: Fields{Stream: "sensor"}, ExpectedVersion: api.AnyVersion, Overlap: OverlapSkip}
+	summary, err := Import(t.Context(), f.store, strings.NewReader("level,sensor\n5,17\n6,1"), options)
+	require.ErrorContains(t, err, "no line end")
+	require.Equal(t, 1, summary.AppendedCount)
+}
+
 func TestStoredFileWithoutALastLineEndIsNotImportedAgain(t *testing.T) {
 	f, options := newLogFixture(t), logOptions
 	options.Overlap = ""

@@ -85,7 +85,7 @@ func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, erro
 			if whole.hasStoredAnchor {
 				*s, eventCount, err = whole, wholeCount, nil
 			}
-		case api.CodeInvalidArgument, api.CodeFailedPrecondition: // No import has accepted the file with that line.
+		case api.CodeInvalidArgument, api.CodeFailedPrecondition, api.CodeStreamSealed, api.CodePermissionDenied, api.CodeUnknownRealm: // That line is refused.
 		default:
 			return 0, wholeErr
 		}
