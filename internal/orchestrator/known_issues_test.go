@@ -102,3 +102,27 @@ func TestKnownIssueFirstEventOfARealmKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAh
 		knownissue.ExpectFailure(t, want.State == api.WantSatisfied, "the owner's leader has seen no event that relates the two clocks")
 	})
 }
+
+func TestKnownIssueCanceledWantGetsNoRunIfACutFollowsAStall(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, prefix := startRealm(t, "hq"), buildtest.NewStore(t, "hq", time.Now)
+		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
+		site.applyJobs(newJob("a"))
+		site.startWorker("w", 1)
+		advanceTime(time.Second)
+		isLinkUp.Store(false)
+		id := hq.createWant("site/a")
+		prefix.Restore(t, hq.store.CreateBackup())
+		call(t, hq.CancelWant, api.CancelRequest{ID: id})
+		advanceTime(3 * time.Second)
+		site.store.UpdateMirror(t, prefix)
+		site.store.RecordContact(prefix)
+		advanceTime(1500 * time.Millisecond)
+		site.store.RecordContact(hq.store)
+		advanceTime(time.Minute)
+		knownissue.ExpectFailure(t, len(site.readRuns()) == 0, "the site cannot tell whether the reported backlog preceded the want's arrival")
+		isLinkUp.Store(true)
+		site.requireIdle()
+		hq.requireIdle()
+	})
+}
