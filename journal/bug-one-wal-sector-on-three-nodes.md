@@ -52,7 +52,7 @@ All three showed on real processes, and each passed without its trigger.
 2. **It stopped between two terms** (2 of 2). A damaged record without entries, such as a boot's epoch or vote, left the first entry of the next term without a known predecessor.
    The realm stayed down although every entry was readable.
 3. **Its input was deleted early** (2 of 2). A node whose WAL recorded an earlier repair deleted the new `wal.damaged` at once, so a restart ended the reassembly for good.
-   That deletion is older than the attempt.
+   That deletion is older than the attempt, and [is fixed](bug-damaged-wal-deleted-early.md).
 
 ### What a second attempt must do
 

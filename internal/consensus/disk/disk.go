@@ -245,7 +245,10 @@ func (d *Disk) trackRecord(sequence wal.Sequence, record *wire.Record) {
 		d.spans = append(d.spans, span{sequence: sequence, lastIndex: record.Entries[count-1].GetIndex()})
 	}
 	if record.State != nil {
-		if d.damaged && record.State.Damage == 0 {
+		if record.State.Damage != 0 {
+			// An earlier recovery, also one replayed from a corrupt WAL, does not cover this damage.
+			d.recovered.Store(false)
+		} else if d.damaged {
 			d.recovered.Store(true)
 		}
 		d.damaged = record.State.Damage != 0

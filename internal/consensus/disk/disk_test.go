@@ -102,6 +102,37 @@ func TestLostWALIsReportedAtEveryBootUntilRecovery(t *testing.T) {
 	}
 }
 
+func TestDamagedWALIsKeptUntilRecoveryDespiteAnEarlierRepair(t *testing.T) {
+	fs := newWrittenFS(t)
+	d, stored, err := Open(newOptions(fs))
+	require.NoError(t, err)
+	stored.State.Damage = wire.DamageCopy
+	require.NoError(t, d.Write(&wire.Record{HardState: stored.HardState, State: stored.State}))
+	stored.State.Damage = 0
+	require.NoError(t, errors.Join(d.Write(&wire.Record{HardState: stored.HardState, State: stored.State}), d.Maintain()))
+	// The next replay reads the records of that repair, and then fails on this record, which has only its version byte.
+	_, err = d.log.Write(wal.Record{Data: wire.AppendRecord(nil, &wire.Record{})[:1]})
+	require.NoError(t, errors.Join(err, d.Close()))
+
+	for boot := range 2 {
+		d, stored, err = Open(newOptions(fs))
+		require.NoError(t, err)
+		require.Equal(t, wire.DamageCorrupt, stored.State.Damage)
+		require.NoError(t, errors.Join(d.Maintain(), d.Close()))
+		names, err := fs.List("/raft")
+		require.NoError(t, err)
+		require.Contains(t, names, damagedWALName, "boot %d", boot)
+	}
+
+	d, stored, err = Open(newOptions(fs))
+	require.NoError(t, err)
+	stored.State.Damage = 0
+	require.NoError(t, errors.Join(d.Write(stored), d.Maintain(), d.Close()))
+	names, err := fs.List("/raft")
+	require.NoError(t, err)
+	require.NotContains(t, names, damagedWALName)
+}
+
 func TestCopyIsReportedAndKeepsItsEntries(t *testing.T) {
 	fs := newWrittenFS(t)
 	require.Zero(t, loadStored(t, fs.Clone()).State.Damage)
