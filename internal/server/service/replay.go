@@ -12,7 +12,7 @@ import (
 func (s *Service) PlanReplay(ctx context.Context, request replay.PlanRequest) (replay.Plan, error) {
 	plan, err := classifyRead(ctx, s.config.Store.PlanReplay, request)
 	if err == nil && len(plan.Runs) > 0 {
-		plan.Mirror = s.describeMirror(request.Replay.Realm)
+		plan.Mirror = s.describeMirror(request.Replay.Realm, plan.Runs[len(plan.Runs)-1].Last)
 	}
 	return plan, err
 }

@@ -86,7 +86,7 @@ func (s *Service) ReadStream(ctx context.Context, request api.ReadStreamRequest)
 	page, err := classifyRead(ctx, s.config.Store.ReadStream, request)
 	if err == nil {
 		realm, _ := api.SplitStream(request.Stream)
-		page.Mirror = s.describeMirror(realm)
+		page.Mirror = s.describeMirror(realm, findMaxPosition(page.Events))
 	}
 	return page, err
 }
@@ -95,7 +95,7 @@ func (s *Service) ReadStream(ctx context.Context, request api.ReadStreamRequest)
 func (s *Service) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
 	page, err := classifyRead(ctx, s.config.Store.ReadEvents, request)
 	if err == nil {
-		page.Mirror = s.describeMirror(request.Realm)
+		page.Mirror = s.describeMirror(request.Realm, findMaxPosition(page.Events))
 	}
 	return page, err
 }
@@ -129,14 +129,23 @@ func classifyRead[Request, Page any](ctx context.Context, read func(context.Cont
 }
 
 // describeMirror returns nil for the local realm, the merged order and the archive of a fork.
-func (s *Service) describeMirror(realm string) *api.MirrorStatus {
+// The parameter readEnd is the highest position in the answer. It exceeds the local copy if a full node has read through its peers.
+func (s *Service) describeMirror(realm string, readEnd api.Position) *api.MirrorStatus {
 	if realm == "" || realm == s.realm {
 		return nil
 	}
 	if mirror, isMirrored := s.config.Shipper.Mirror(realm); isMirrored {
+		mirror.Position, mirror.SourcePosition = max(mirror.Position, readEnd), max(mirror.SourcePosition, readEnd)
 		return &mirror
 	}
 	return nil
+}
+
+func findMaxPosition(events []api.Event) (position api.Position) {
+	for index := range events {
+		position = max(position, events[index].Position)
+	}
+	return position
 }
 
 // BriefStatus implements Backend.

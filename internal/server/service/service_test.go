@@ -11,6 +11,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/replay"
 	"github.com/kolvana/realmlog/internal/server/service"
 )
 
@@ -56,6 +57,35 @@ func TestOnlyThePageOfAMirrorHasAMirrorStatus(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, page.Mirror, realm)
 	}
+}
+
+// peerReadingStore returns events up to position 21 of hq, as a full node does that reads a mirror through its peers.
+type peerReadingStore struct{ isolatedStore }
+
+func (peerReadingStore) ReadEvents(context.Context, api.ReadEventsRequest) (api.EventPage, error) {
+	return api.EventPage{Events: []api.Event{{Position: 20}, {Position: 21}}}, nil
+}
+
+func (peerReadingStore) ReadStream(context.Context, api.ReadStreamRequest) (api.StreamPage, error) {
+	return api.StreamPage{Events: []api.Event{{Position: 21}, {Position: 20}}}, nil
+}
+
+func (peerReadingStore) PlanReplay(context.Context, replay.PlanRequest) (replay.Plan, error) {
+	return replay.Plan{Runs: []replay.Run{{First: 1, Last: 10}, {First: 11, Last: 21}}}, nil
+}
+
+func TestMirrorPositionCoversTheEventsOfItsPage(t *testing.T) {
+	backend := service.New(service.Config{Store: peerReadingStore{}, Shipper: failingShipper{}})
+	expected := &api.MirrorStatus{Realm: "hq", Position: 21, SourcePosition: 21}
+	eventPage, err := backend.ReadEvents(t.Context(), api.ReadEventsRequest{Realm: "hq"})
+	require.NoError(t, err)
+	require.Equal(t, expected, eventPage.Mirror)
+	streamPage, err := backend.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/a", Backward: true})
+	require.NoError(t, err)
+	require.Equal(t, expected, streamPage.Mirror)
+	plan, err := backend.PlanReplay(t.Context(), replay.PlanRequest{Replay: api.ReadEventsRequest{Realm: "hq"}})
+	require.NoError(t, err)
+	require.Equal(t, expected, plan.Mirror)
 }
 
 func newAppend(stream string, data []byte) []api.StreamAppend {
