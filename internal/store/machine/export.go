@@ -30,8 +30,9 @@ func (m *Machine) wrapLog(found *source) *export.Log {
 
 // readCoverage returns nil unless found is a filtered copy.
 func (v *View) readCoverage(found *source) (*export.Coverage, error) {
-	if found.name == v.machine.realm || found.readable == 0 {
-		return nil, nil
+	// ReadCoverage searches an unfiltered log down to position 1, which may be only in the archive.
+	if isFiltered, err := v.isFilteredUpTo(found, found.readable); !isFiltered {
+		return nil, err
 	}
 	return v.machine.wrapLog(found).ReadCoverage(v.machine.realm, found.readable)
 }

@@ -1,0 +1,60 @@
+package machine_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
+	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
+)
+
+// restartWithEmptyStore deletes a prefix of the mirror, and restarts the node with empty caches and an empty object store.
+func (r *archivedRealm) restartWithEmptyStore(isNewArchive bool) {
+	_, manifest := r.mirrorAndDelete(1200)
+	mirror, err := r.MirrorLog("site")
+	require.NoError(r.t, err)
+	_, err = mirror.Sync()
+	require.NoError(r.t, errors.Join(err, r.Close()))
+	r.objects = new(objectstoretest.Memory)
+	r.openNode(r.fs)
+	require.NoError(r.t, r.Restore(manifest))
+	if isNewArchive {
+		require.NoError(r.t, r.objects.Create(r.t.Context(), "new-archive", nil))
+		r.Commit(r.uploadView())
+	}
+}
+
+func TestMirroredStreamWithLocalEventsIsReadableWithoutTheArchivedPrefix(t *testing.T) {
+	for name, isNewArchive := range map[string]bool{"new archive": true, "outage": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newArchivedRealm(t)
+			r.restartWithEmptyStore(isNewArchive)
+			r.site.Commit(machine.EncodeAppend(machinetest.NewAppend("site/new", "first")))
+			end := r.site.View().Position()
+			r.Mirror(r.site, end)
+
+			page, err := r.View().ReadStream(api.ReadStreamRequest{Stream: "site/new"})
+			require.NoError(t, err)
+			require.Len(t, page.Events, 1)
+			require.Equal(t, end, page.Events[0].Position)
+			_, err = r.View().ReadStream(api.ReadStreamRequest{Stream: "site/sensor-1"})
+			require.ErrorContains(t, err, "from the archive", "version 0 of this stream is in the deleted prefix")
+		})
+	}
+}
+
+// A want for a new partition of a site first reads that partition's stream in the mirror, which has no event yet.
+func TestKnownIssueMirroredStreamWithoutEventsIsReadableAfterANewArchive(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.restartWithEmptyStore(true)
+	_, err := r.View().ReadStream(api.ReadStreamRequest{Stream: "site/empty"})
+	if err != nil {
+		require.ErrorContains(t, err, "from the archive")
+	}
+	knownissue.ExpectFailure(t, err == nil, "only the lost prefix tells that a stream has no event, so builds with that site stop")
+}
