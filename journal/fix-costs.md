@@ -13,3 +13,8 @@ The median of appends is 4% lower, and the ranges overlap. In the run of 13.2 s,
 
 That run suggested a new timeout of 5 s in the copying of mirrors. Six further alternating runs of the catch-up, against 0bf89b4, did not confirm it:
 5.3, 4.3, 3.3, 6.6, 3.7 and 3.3 s before, and 2.9, 3.1, 5.2, 5.3, 2.4 and 7.5 s after. The medians are 4.0 and 4.2 s.
+
+## Padded reports, timed mirror writes and the archived prefix of a link
+
+8bd1efe against 903cd88, three alternating runs of the same catch-up: 5.2, 6.2 and 6.1 s before, and 6.1, 5.1 and 2.8 s after.
+Live events took 60 to 63 bytes on the uplink before, and 71 after; the cause of that rise was not examined. The output of the appends was cut off, so they have no figure.

@@ -31,6 +31,8 @@ func TestPingSendsBytesWhileItsAnswerIsQueuedBehindData(t *testing.T) {
 				}
 			}
 		}()
+		// yamux starts with a ping of its own. The first call of Ping would join that one, and only the second would send bytes.
+		time.Sleep(time.Second)
 		stream, err := client.Open(kindEcho)
 		require.NoError(t, err)
 		body := make([]byte, 100<<10)
