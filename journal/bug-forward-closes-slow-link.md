@@ -26,4 +26,5 @@ The timeout assumed 128 kbit/s for each append, so it ended attempts that were m
 **Cost.** An owner that keeps its link alive but never answers holds the sender's memory for 1 s per KiB instead of per 16 KiB. The budget of each realm bounds that.
 
 The new test then failed now and then at its first second. yamux sends a ping when a session starts, and if the test's data overtook its answer, the first call of `Ping` joined it.
-A link calls `Ping` again 250 ms later, which sends bytes. The test now lets that first exchange finish; its assertions are unchanged.
+My first answer only made the test wait for that exchange, and an independent reader refused it. A session now tracks that ping too.
+`TestPingSendsBytesWhileTheFirstPingOfTheSessionIsUnanswered` forces that order and failed before; the earlier test forces the other.

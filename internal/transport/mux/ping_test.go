@@ -31,8 +31,7 @@ func TestPingSendsBytesWhileItsAnswerIsQueuedBehindData(t *testing.T) {
 				}
 			}
 		}()
-		// yamux starts with a ping of its own. The first call of Ping would join that one, and only the second would send bytes.
-		time.Sleep(time.Second)
+		time.Sleep(time.Second) // The ping with which the session starts is answered.
 		stream, err := client.Open(kindEcho)
 		require.NoError(t, err)
 		body := make([]byte, 100<<10)
@@ -50,6 +49,26 @@ func TestPingSendsBytesWhileItsAnswerIsQueuedBehindData(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(time.Minute)
 		require.Equal(t, 1, client.StreamCount())
+	})
+}
+
+func TestPingSendsBytesWhileTheFirstPingOfTheSessionIsUnanswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		local, remote := net.Pipe()
+		defer remote.Close()
+		go func() { _, _ = io.Copy(io.Discard, remote) }()
+		client := NewSession(local, Options{Dialed: true})
+		defer client.Close()
+		time.Sleep(time.Second)
+		// The first byte of a frame arrives, but no answer.
+		_, err := remote.Write([]byte{0})
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		sentBefore, _ := client.Traffic()
+		client.Ping()
+		time.Sleep(time.Second)
+		sent, _ := client.Traffic()
+		require.Greater(t, sent, sentBefore)
 	})
 }
 

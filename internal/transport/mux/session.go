@@ -78,7 +78,9 @@ func NewSession(conn net.Conn, options Options) *Session {
 	if err != nil {
 		panic(err) // Only an invalid config fails.
 	}
-	return &Session{conn: metered, session: session}
+	started := &Session{conn: metered, session: session}
+	started.Ping() // This joins the ping with which yamux starts, so that later calls know it is unanswered.
+	return started
 }
 
 // Open starts a stream. The other end's handler does not run if Open fails.
