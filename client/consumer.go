@@ -43,8 +43,8 @@ type savedCursor struct {
 	Since time.Time `json:"since,omitzero"`
 	// ScanStart is the After and the Token of the run that has saved Token without a cursor. A run with another start ignores that token.
 	ScanStart string `json:"scan_start,omitempty"`
-	// ReadPrefixes are those that the user could read at the start of the run; see listReadPrefixes.
-	ReadPrefixes []string `json:"read_prefixes,omitempty"`
+	// ReadPrefixes are those that the user could read at the start of the run; see listReadPrefixes. They are stored in saveMetadata.
+	ReadPrefixes []string `json:"-"`
 }
 
 // saveMetadata is the metadata of a cursor event.
@@ -52,7 +52,8 @@ type saveMetadata struct {
 	// CreatedAt is a lower bound of the realm time at which its process was alive.
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	// Node is the node from which CreatedAt was read.
-	Node string `json:"node,omitempty"`
+	Node         string   `json:"node,omitempty"`
+	ReadPrefixes []string `json:"read_prefixes,omitempty"`
 }
 
 func newSaveMetadata(status api.Status) saveMetadata {
@@ -196,6 +197,7 @@ func (c *Consumer) readLastSave(ctx context.Context) (lastSave, error) {
 		return last, api.Errorf(api.CodeFailedPrecondition, "version %d of stream %q is not a valid %s event", event.Version, c.stream, cursorEventType)
 	}
 	_ = json.Unmarshal(event.Metadata, &last.metadata) // A save need not have any.
+	last.value.ReadPrefixes = last.metadata.ReadPrefixes
 	return last, nil
 }
 
@@ -378,11 +380,12 @@ func (c *Consumer) appendSave(ctx context.Context, save pendingSave) error {
 	if err != nil {
 		return err
 	}
-	var metadata []byte
-	if !status.Clock.Time.IsZero() && !save.isScan {
-		// A retry may differ in its metadata.
-		metadata, _ = json.Marshal(newSaveMetadata(status)) // A realm time is valid.
+	var sender saveMetadata
+	if !save.isScan {
+		sender = newSaveMetadata(status) // A retry may differ in its metadata.
 	}
+	sender.ReadPrefixes = c.saved.ReadPrefixes
+	metadata, _ := json.Marshal(sender) // A realm time is valid.
 	results, err := c.store.Append(ctx, api.StreamAppend{
 		Stream: c.stream, ExpectedVersion: c.version, ExpectedHistory: c.history,
 		Events: []api.NewEvent{{ID: save.eventID, Type: cursorEventType, Data: data, Metadata: metadata}},

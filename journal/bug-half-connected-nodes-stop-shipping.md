@@ -18,9 +18,10 @@ A peer that does not hear this node is now the last choice, after the link.
 The earlier fix covered only mirrors that are not placed. The planner blamed the two healthy followers of a faulty primary, and a transfer through the link's node had no timeout.
 
 Two designs were worked out and dropped. Blaming the primary after three followers have failed does not move the link. A timeout on the watermark cannot tell this fault from one large block on a slow uplink.
-Instead, a node pads one report a second to 9,000 bytes. A path that loses large packets then loses the reports, and every rule for unreachable peers applies.
+Instead, a node pads one report a second to 2,000 bytes. A path that loses large packets then loses the reports, and every rule for unreachable peers applies.
 A node that a majority does not hear is not eligible for a link. One that hears no majority accepts none, and dials with a low serial, so that it displaces no working link.
 It first counted as having no quorum. A tester showed that its link then refused all forwarded appends, even as the only route.
+The padding first had 9,000 bytes. A promotion test, whose learner passes writes of up to 8 KiB, then showed that this cut off a node that could still copy small events.
 
 ## A node with a hung disk kept the link
 
@@ -29,12 +30,12 @@ The first version timed only the append, but a live tail is written by the sync.
 
 ## Tests
 
-`TestPeerThatDoesNotHearThisNodeIsItsLastSource`, `TestNodeNeedsToExchangeReportsWithAMajority`, `TestPaddedGossipFillsAJumboFrameAndDecodesUnchanged` and `TestNodeWhoseMirrorWriteHangsIsNotEligible`.
+`TestPeerThatDoesNotHearThisNodeIsItsLastSource`, `TestNodeNeedsToExchangeReportsWithAMajority`, `TestPaddedGossipExceedsAnEthernetFrameAndDecodesUnchanged` and `TestNodeWhoseMirrorWriteHangsIsNotEligible`.
 The lasting faults `inbound_partition` and `lost_large_messages` failed before on real processes, and so did the tester's scripts.
 
 ## Cost
 
-9 kB/s from each node to each peer, none of it on an uplink. A realm in which every peer connection loses large packets no longer ships small events either.
+2 kB/s from each node to each peer, none of it on an uplink. A realm in which every peer connection loses large packets no longer ships small events either.
 
 The change shifted the timing of `TestAMajorityOfSalvagesHasEveryAcknowledgedAppend`, which then failed. It counted an append only among a node's uncommitted entries, and not in its
 committed log, so it also failed on 17 of 200 seeds without the change. It now counts both on ten seeds, and still requires a seed on which a majority has the append only uncommitted.

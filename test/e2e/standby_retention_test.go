@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,8 @@ func TestRestoreFromAStandbyHasTheEventsThatHeadquartersHadDeleted(t *testing.T)
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	local.replaceAllDisks("hq")
 	waitForLinkState(local.Fleet, placedSite+"-1", "hq", false)
+	local.requireFailure("mount its filesystem", "hq", "restore", "--from-mirror", local.Node(placedSite+"-1").GRPCAddress, "--yes")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "new-archive"), nil, 0o600))
 	local.runRestore("hq", "--from-mirror", local.Node(placedSite+"-1").GRPCAddress, "--yes")
 	page := requireAnswer(t, local.NewClient("hq").ReadStream, api.ReadStreamRequest{Stream: order.Stream})
 	require.Equal(t, order.Events[0].ID, page.Events[0].ID)

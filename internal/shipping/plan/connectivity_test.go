@@ -49,13 +49,13 @@ func TestLinkOfANodeThatHearsNoMajorityDisplacesNoOther(t *testing.T) {
 	require.False(t, isolated.AcceptsLinks())
 }
 
-func TestPaddedGossipFillsAJumboFrameAndDecodesUnchanged(t *testing.T) {
+func TestPaddedGossipExceedsAnEthernetFrameAndDecodesUnchanged(t *testing.T) {
 	for _, version := range []format.Version{format.V1, format.V2} {
 		message := sampleGossip.Encode(version)
 		expected, err := DecodeGossip(message)
 		require.NoError(t, err)
 		padded := PadGossip(message)
-		require.Equal(t, version >= format.V2, len(padded) >= 9000)
+		require.Equal(t, version >= format.V2, len(padded) >= 2000)
 		require.Equal(t, sampleGossip.Encode(version), message)
 		actual, err := DecodeGossip(padded)
 		require.NoError(t, err)

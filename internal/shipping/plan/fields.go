@@ -40,8 +40,8 @@ const (
 	tagGossipPadding
 )
 
-// minPaddedBytes fills a jumbo frame.
-const minPaddedBytes = 9000
+// minPaddedBytes exceeds an Ethernet frame, so it also needs a jumbo frame where the hosts use those.
+const minPaddedBytes = 2000
 
 // PadGossip returns the result of Gossip.Encode with a field that every reader skips. A path that loses large
 // packets then loses the report too, so that its sender is not chosen for a transfer. format.V1 has no such field.
