@@ -384,7 +384,7 @@ func (c *Consumer) appendSave(ctx context.Context, save pendingSave) error {
 	if !save.isScan {
 		sender = newSaveMetadata(status) // A retry may differ in its metadata.
 	}
-	sender.ReadPrefixes = c.saved.ReadPrefixes
+	sender.ReadPrefixes = save.value.ReadPrefixes
 	metadata, _ := json.Marshal(sender) // A realm time is valid.
 	results, err := c.store.Append(ctx, api.StreamAppend{
 		Stream: c.stream, ExpectedVersion: c.version, ExpectedHistory: c.history,
