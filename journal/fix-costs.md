@@ -17,4 +17,8 @@ That run suggested a new timeout of 5 s in the copying of mirrors. Six further a
 ## Padded reports, timed mirror writes and the archived prefix of a link
 
 8bd1efe against 903cd88, three alternating runs of the same catch-up: 5.2, 6.2 and 6.1 s before, and 6.1, 5.1 and 2.8 s after.
-Live events took 60 to 63 bytes on the uplink before, and 71 after; the cause of that rise was not examined. The output of the appends was cut off, so they have no figure.
+Live events took 60 to 63 bytes on the uplink before, and 71 after. I suspected the keepalives that acknowledge data behind an unanswered ping, and was wrong:
+without them, three runs took 61.9, 57.4 and 71.3 bytes, and with them (1387679) 71.4, 62.1 and 57.5. The figure varies that much between runs.
+
+Appends, 8bd1efe against 1387679: 138,655, 160,349 and 150,919 per second before, and 135,106, 167,451 and 133,349 after. The median is 10% lower, and the ranges overlap.
+In the two slow runs after, the machine's cores waited 15 and 18 s for its host, against 3 to 11 s in the others.
