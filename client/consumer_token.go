@@ -45,6 +45,9 @@ func (c *Consumer) checkRestore(ctx context.Context, last lastSave) error {
 	if c.request.History == c.history {
 		return c.appendSave(ctx, newPendingSave(last.value))
 	}
+	if err := c.checkLastHistory(ctx, last); err != nil {
+		return err
+	}
 	lost := api.LostRange{Realm: realm}
 	for event, err := range api.ReadStreamEvents(ctx, c.store, api.ReadStreamRequest{Stream: realm + "/$realm", Backward: true}) {
 		if err == nil && event.Position > last.position {
@@ -56,6 +59,25 @@ func (c *Consumer) checkRestore(ctx context.Context, last lastSave) error {
 		"or lost events of another restored realm; discard what was derived from the events after cursor %d, "+
 		"then run it once with history %s (--history) to continue there", realm, c.stream, lost.First, last.value.Cursor, c.history)
 	refusal.Lost = &lost
+	return refusal
+}
+
+// checkLastHistory refuses a consumer whose caller has passed a history that the realm does not know, such as the one between two restores.
+// That history can lack events before the save last. With After, the history may be of a mirror.
+func (c *Consumer) checkLastHistory(ctx context.Context, last lastSave) error {
+	lastRead := c.request.History
+	if !history.IsSpecific(lastRead) || lastRead == last.writtenIn || c.request.After > 0 {
+		return nil
+	}
+	first, err := consumergroup.FindFirstLostPosition(ctx, c.store, c.stream, lastRead)
+	if err != nil || first > 1 {
+		return err
+	}
+	realm, _ := api.SplitStream(c.stream)
+	refusal := api.Errorf(api.CodeFailedPrecondition, "realm %q does not know history %s, so the save in %q may not describe what the consumer has processed; "+
+		"discard its output and use another name, or, if both restores used the same backup, discard what was derived from the events after cursor %d and run it once with history %s (--history)",
+		realm, lastRead, c.stream, last.value.Cursor, c.history)
+	refusal.Lost = &api.LostRange{Realm: realm, First: first}
 	return refusal
 }
 

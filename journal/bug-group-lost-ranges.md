@@ -23,8 +23,19 @@ Rewinding one realm per reset needs no new syntax, but the members of different 
 
 A program that resets by itself must handle that refusal. Two helpers of the fault tests do so now.
 
-## Still open
+## A member that was stopped during a second restore
 
-A tester showed that a member which is stopped during a second restore, from a newer backup than the first, still gets the range after the group's last record, which is too short.
-A join does not name the history in which its application has last read, and the restored realm has no trace of the one in between. No fix was attempted yet; it needs that history as a parameter of the join.
-`TestKnownIssueMemberThatJoinsAfterASecondRestoreLearnsAllLostEvents` shows it.
+A tester showed that such a member, after a restore from a newer backup than the first, got the range after the group's last record, which is too short.
+The restored realm has no trace of the history in between, so only the application can name it. A named consumer had the same gap.
+
+A join now returns its history, and a join of an existing group checks the `history` that it is given, which it used to ignore. A consumer checks `History` in the same way.
+An unknown history gives the range from 1. This also tells a stopped member about a single restore after another member has reset the group.
+`TestMemberAndConsumerThatPassTheirHistoryLearnAllLostEventsOfASecondRestore` failed before.
+
+Cost: a program that always passes the same ID must pass the new one after a further restore, as a named consumer already had to.
+
+## Still open: a join without a history
+
+That request, and the realm's state, are the same as after a single restore. The only answer that is always right is "from position 1". It was rejected:
+every ordinary restore would then make each stopped member discard all its results, which it cannot rebuild once retention has deleted events.
+The refusal now states its assumption. `TestKnownIssueMemberThatJoinsAfterASecondRestoreLearnsAllLostEvents` shows it.

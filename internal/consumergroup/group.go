@@ -3,7 +3,6 @@ package consumergroup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,9 +11,6 @@ import (
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/history"
 )
-
-// unreachedPosition is beyond the end of every log.
-const unreachedPosition = 1 << 40
 
 // group reads and changes the state of one group. It is not safe for concurrent use.
 type group struct {
@@ -119,24 +115,32 @@ func (g *group) pinHistory(ctx context.Context, latest api.HistoryID) error {
 	if g.history = cmp.Or(g.history, latest); g.history == latest {
 		return nil
 	}
-	// The node refuses a point beyond the end of the earlier history, and names the first position that is not shared.
-	unreached := history.Token{Points: []history.Point{{Realm: g.status.Realm, History: g.history, Position: unreachedPosition}}}
-	_, err := readStartToken(ctx, g.store, api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: g.streamName()}, Token: unreached.Encode()})
-	if err != nil && api.CodeOf(err) != api.CodeFailedPrecondition {
+	return g.newHistoryError(ctx, g.history, "in which this member joined", "join again")
+}
+
+// checkLastHistory refuses an application that has last read in another history than g.history, unless lastRead is not specific.
+// The records of the group cannot show that: a second restore keeps none of the history in between, and another member may have reset the group.
+func (g *group) checkLastHistory(ctx context.Context, lastRead api.HistoryID) error {
+	if !history.IsSpecific(lastRead) || lastRead == g.history {
+		return nil
+	}
+	return g.newHistoryError(ctx, lastRead, "in which this application has last read", fmt.Sprintf("run it once with history %s (--history)", g.history))
+}
+
+// newHistoryError returns the refusal of a member that has read in the history earlier. The message has relation and lastStep.
+func (g *group) newHistoryError(ctx context.Context, earlier api.HistoryID, relation, lastStep string) error {
+	first, err := FindFirstLostPosition(ctx, g.store, g.streamName(), earlier)
+	if err != nil {
 		return err
 	}
-	lost := api.LostRange{Realm: g.status.Realm, First: 1}
-	if found, isAPIError := errors.AsType[*api.Error](err); isAPIError && found.Lost != nil {
-		lost.First = found.Lost.First
-	}
-	advice := "discard what was derived from those, then join again"
-	if lost.First == 1 {
+	advice := "discard what was derived from those"
+	if first == 1 {
 		// The saved tokens may be of a history that this member has never read.
-		advice = fmt.Sprintf("discard all that was derived, run `realmlog group reset %s --to start` if the group still exists, then join again", g.name)
+		advice = fmt.Sprintf("discard all that was derived, run `realmlog group reset %s --to start` if the group still exists", g.name)
 	}
-	refusal := api.Errorf(api.CodeFailedPrecondition, "realm %q has another history than %s, in which this member joined group %q, so it may have processed lost events; %s",
-		g.status.Realm, g.history, g.name, advice)
-	refusal.Lost = &lost
+	refusal := api.Errorf(api.CodeFailedPrecondition, "realm %q has another history than %s, %s group %q, so it may have processed lost events; %s, then %s",
+		g.status.Realm, earlier, relation, g.name, advice, lastStep)
+	refusal.Lost = &api.LostRange{Realm: g.status.Realm, First: first}
 	return refusal
 }
 
@@ -148,13 +152,14 @@ func (g *group) checkExists() error {
 }
 
 // checkUsable refuses a state that precedes a restore of the connected realm. The restore may have
-// removed later records, so the group cannot know whether it has processed lost events.
+// removed later records, so the group cannot know whether it has processed lost events. The range assumes a single restore.
 func (g *group) checkUsable() error {
 	if err := g.checkExists(); err != nil || g.lastRecord.History == g.history {
 		return err
 	}
 	refusal := api.Errorf(api.CodeFailedPrecondition, "realm %q has another history since the last save of group %q, which may have processed lost events after its saved tokens; "+
-		"discard what was derived from those, then run `realmlog group reset %s --to saved`", g.status.Realm, g.name, g.name)
+		"discard what was derived from those, then run `realmlog group reset %s --to saved`; "+
+		"if the realm was restored more than once, more may be lost: first join with the history of the last run (--history)", g.status.Realm, g.name, g.name)
 	refusal.Lost = &api.LostRange{Realm: g.status.Realm, First: g.lastRecord.Position + 1}
 	return refusal
 }

@@ -2,10 +2,30 @@ package consumergroup
 
 import (
 	"context"
+	"errors"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/history"
 )
+
+// unreachedPosition is beyond the end of every log.
+const unreachedPosition = 1 << 40
+
+// FindFirstLostPosition returns the first position that the connected realm, which owns stream, does not share with its history earlier.
+// It is 1 if the realm does not know that history.
+func FindFirstLostPosition(ctx context.Context, store api.Store, stream string, earlier api.HistoryID) (api.Position, error) {
+	realm, _ := api.SplitStream(stream)
+	// The node refuses a point beyond the end of the earlier history, and names the first position that is not shared.
+	unreached := history.Token{Points: []history.Point{{Realm: realm, History: earlier, Position: unreachedPosition}}}
+	_, err := readStartToken(ctx, store, api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: stream}, Token: unreached.Encode()})
+	if err != nil && api.CodeOf(err) != api.CodeFailedPrecondition {
+		return 0, err
+	}
+	if found, isAPIError := errors.AsType[*api.Error](err); isAPIError && found.Lost != nil {
+		return found.Lost.First, nil
+	}
+	return 1, nil
+}
 
 // readOwnHistory returns the latest history of the connected realm, which owns stream. It is 0 for a node of format version 1.
 func readOwnHistory(ctx context.Context, store api.Store, stream string) (_ api.HistoryID, isRestored bool, _ error) {

@@ -24,8 +24,8 @@ type Options struct {
 	api.GroupSettings
 	// MemberName starts the member's ID, and need not be unique. The default is the host name.
 	MemberName string
-	// History permits the creation of the group in a restored realm, which may have lost all its records. It must
-	// be the new history, or api.CurrentHistory for a name that has never been used. An existing group ignores it.
+	// History is the Member.History of the application's last run. After a restore, the join is then refused with all that this application has lost.
+	// To create the group in a restored realm, which may have lost all its records, it must be the new history, or api.CurrentHistory for a name that has never been used.
 	History api.HistoryID
 	// Wait continues with live events. Without it, ReadPages ends once the member has its share of the shards and has read them to the head.
 	Wait bool
@@ -115,6 +115,9 @@ func Join(ctx context.Context, store api.Store, name string, options Options) (*
 
 // ID returns the member's ID in the group's status.
 func (m *Member) ID() string { return m.id }
+
+// History returns the history of the connected realm in which the member reads. It is the Options.History of the application's next run.
+func (m *Member) History() api.HistoryID { return parseMemberHistory(m.id) }
 
 // ReadPages yields the events of the member's shards, in order per stream. With Wait it retries transient errors. Shards move only
 // when every delivered event is acknowledged, so an acknowledgement must not wait for a further page.

@@ -40,6 +40,9 @@ func joinGroup(ctx context.Context, store api.Store, name, memberName string, se
 	id = memberName + "-" + strings.ToLower(rand.Text()[:randomCharacters]) + memberHistorySeparator + g.history.String()
 	return g, id, g.updateState(ctx, func(next *state) error {
 		if next.settings != nil {
+			if err := g.checkLastHistory(ctx, confirmed); err != nil {
+				return err
+			}
 			return g.admitMember(next, id, settings)
 		}
 		created := completeSettings(settings, newDefaultSettings(len(g.listSelectedOrigins(settings.Filter()))))

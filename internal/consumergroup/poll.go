@@ -44,6 +44,9 @@ func JoinPoller(ctx context.Context, store api.Store, name, memberName string, s
 	return Poller{store, name, id}, *joined.state.settings, nil
 }
 
+// History is as Member.History.
+func (p Poller) History() api.HistoryID { return parseMemberHistory(p.MemberID) }
+
 // Renew acknowledges the events of receipt, unless it is empty, and renews the lease.
 func (p Poller) Renew(ctx context.Context, receipt Receipt) error {
 	_, err := p.openAndReport(ctx, receipt, report{needsLease: true})

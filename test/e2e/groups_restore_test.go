@@ -119,24 +119,80 @@ func TestRunningMemberLosesOnlyTheEventsThatARestoreHasLost(t *testing.T) {
 	require.Contains(t, string(local.callHTTP(http.StatusConflict, http.MethodPost, "site-01-1", "/v1/groups/"+poll, "application/json", []byte(`{}`))), "--to start")
 }
 
+// repeatedRestore is a site that was restored from an older backup, and then from a newer one of its first history.
+// The group and the consumer "model" have read in each earlier history.
+type repeatedRestore struct {
+	restoreFleet
+	// lastKept is the last event of the newer backup, and lost the only event of the history in between.
+	lastKept, lost api.AppendResult
+}
+
+func startRepeatedRestore(t *testing.T) repeatedRestore {
+	f := repeatedRestore{restoreFleet: startRestoreFleet(t, 1)}
+	f.Cut("site-01")
+	f.appendBatch(99, 1)
+	readIDs := func(flags ...string) []string {
+		return extractPrintedIDs(f.requireSuccess("site-01", append([]string{"replay", "--json", "--stream-prefix", forkedStream}, flags...)...))
+	}
+	readIDs("--group", "model")
+	readIDs("--consumer", "model")
+	olderPath := f.createBackup("site-01")
+	f.lastKept = f.appendBatch(100, 20)
+	readIDs("--group", "model")
+	readIDs("--consumer", "model")
+	newerPath := f.createBackup("site-01")
+
+	f.restoreBackup("site-01", olderPath)
+	f.callGroup(http.StatusOK, "model/reset", `{"to": "saved"}`)
+	f.lost = f.appendBatch(200, 1)
+	require.Equal(t, []string{"200"}, readIDs("--group", "model"))
+	require.Equal(t, []string{"200"}, readIDs("--consumer", "model", "--history", f.lost.History.String()))
+	f.restoreBackup("site-01", newerPath)
+	return f
+}
+
+type joinAnswer struct {
+	History api.HistoryID
+	Error   api.Error
+}
+
+func (f repeatedRestore) joinGroup(expectedStatus int, history api.HistoryID) (answer joinAnswer) {
+	f.t.Helper()
+	body := fmt.Appendf(nil, `{"stream_prefix": %q, "history": %q}`, forkedStream, history)
+	require.NoError(f.t, json.Unmarshal(f.callHTTP(expectedStatus, http.MethodPost, "site-01-1", "/v1/groups/model/members", "application/json", body), &answer))
+	return answer
+}
+
+func TestMemberAndConsumerThatPassTheirHistoryLearnAllLostEventsOfASecondRestore(t *testing.T) {
+	f := startRepeatedRestore(t)
+	store := f.NewClient("site-01")
+	findConsumerLoss := func(history api.HistoryID) api.Position {
+		_, err := client.OpenConsumer(t.Context(), store, "model", api.ReadEventsRequest{Filter: api.Filter{StreamPrefix: forkedStream}, History: history})
+		require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err), "%v", err)
+		return api.AsError(err, api.CodeInternal).Lost.First
+	}
+	assert.LessOrEqual(t, findConsumerLoss(f.lost.History), f.lost.Position)
+	assert.Greater(t, findConsumerLoss(f.lastKept.History), f.lastKept.Position)
+	assert.Greater(t, f.joinGroup(http.StatusConflict, f.lastKept.History).Error.Lost.First, f.lastKept.Position)
+	refusal := f.joinGroup(http.StatusConflict, f.lost.History).Error
+	require.LessOrEqual(t, refusal.Lost.First, f.lost.Position)
+	require.Contains(t, refusal.Message, "--to start")
+
+	// The reset of another member does not hide the loss.
+	f.callGroup(http.StatusOK, "model/reset", `{"to": "start"}`)
+	require.Equal(t, refusal, f.joinGroup(http.StatusConflict, f.lost.History).Error)
+	latest := f.appendBatch(300, 1).History
+	require.Contains(t, refusal.Message, latest.String())
+	for _, confirmed := range []api.HistoryID{0, api.CurrentHistory, latest} {
+		require.Equal(t, latest, f.joinGroup(http.StatusOK, confirmed).History)
+	}
+	member, err := client.JoinGroup(t.Context(), store, "model", client.GroupOptions{GroupSettings: api.GroupSettings{StreamPrefix: forkedStream}, History: latest})
+	require.NoError(t, err)
+	require.Equal(t, latest, member.History())
+	require.NoError(t, member.Close())
+}
+
 func TestKnownIssueMemberThatJoinsAfterASecondRestoreLearnsAllLostEvents(t *testing.T) {
-	local := startRestoreFleet(t, 1)
-	local.Cut("site-01")
-	arguments := []string{"replay", "--json", "--stream-prefix", forkedStream, "--group", "model"}
-	local.requireSuccess("site-01", arguments...)
-	olderPath := local.createBackup("site-01")
-	local.appendBatch(100, 20)
-	local.requireSuccess("site-01", arguments...)
-	newerPath := local.createBackup("site-01")
-
-	local.restoreBackup("site-01", olderPath)
-	local.callGroup(http.StatusOK, "model/reset", `{"to": "saved"}`)
-	lostPosition := local.appendBatch(200, 1).Position
-	require.Equal(t, []string{"200"}, extractPrintedIDs(local.requireSuccess("site-01", arguments...)))
-
-	local.restoreBackup("site-01", newerPath)
-	var answer struct{ Error api.Error }
-	settings := fmt.Appendf(nil, `{"stream_prefix": %q}`, forkedStream)
-	require.NoError(t, json.Unmarshal(local.callHTTP(http.StatusConflict, http.MethodPost, "site-01-1", "/v1/groups/model/members", "application/json", settings), &answer))
-	knownissue.ExpectFailure(t, answer.Error.Lost.First <= lostPosition, "a join does not say in which history its application has last read")
+	f := startRepeatedRestore(t)
+	knownissue.ExpectFailure(t, f.joinGroup(http.StatusConflict, 0).Error.Lost.First <= f.lost.Position, "a join without a history is the same request as after a single restore")
 }

@@ -65,7 +65,7 @@ type joinGroupBody struct {
 
 func (h *handler) joinGroup(writer http.ResponseWriter, request *http.Request, body joinGroupBody) error {
 	poller, settings, err := consumergroup.JoinPoller(request.Context(), h.backend, request.PathValue("name"), body.MemberName, body.GroupSettings, body.History)
-	return writeResult(writer, map[string]any{"id": poller.MemberID, "settings": settings}, err)
+	return writeResult(writer, map[string]any{"id": poller.MemberID, "history": poller.History(), "settings": settings}, err)
 }
 
 func (h *handler) newPoller(request *http.Request) consumergroup.Poller {
