@@ -86,6 +86,9 @@ type Filter struct {
 	Types []string
 	// Since is inclusive and Until is exclusive. A zero time is unbounded.
 	Since, Until time.Time
+	// RequiredPrefixes select nothing. A replay omits the streams that its user cannot read, but is refused
+	// with CodePermissionDenied if any of those starts with one of these prefixes. Only gRPC sends them.
+	RequiredPrefixes []string
 }
 
 // EventPage is one page of a replay. A page may be empty although End is false.

@@ -43,7 +43,7 @@ type savedCursor struct {
 	Since time.Time `json:"since,omitzero"`
 	// ScanStart is the After and the Token of the run that has saved Token without a cursor. A run with another start ignores that token.
 	ScanStart string `json:"scan_start,omitempty"`
-	// ReadPrefixes are those that the user could read at the start of the run; see listReadPrefixes. They are stored in saveMetadata.
+	// ReadPrefixes are those that the user could read during the run; see listReadPrefixes. They are stored in saveMetadata.
 	ReadPrefixes []string `json:"-"`
 }
 
@@ -96,7 +96,9 @@ type Consumer struct {
 	tracker      tokenTracker
 	acknowledged atomic.Pointer[processedEvent]
 	scanned      atomic.Pointer[scanProgress]
-	changed      notify.Broadcaster
+	// granted is the initial save, with the ReadPrefixes under which the consumer reads now.
+	granted atomic.Pointer[savedCursor]
+	changed notify.Broadcaster
 	// saving is canceled by Close, or with the error that ends the saves.
 	saving       context.Context
 	stopSaving   context.CancelCauseFunc
@@ -166,6 +168,7 @@ func OpenConsumer(ctx context.Context, store api.Store, name string, request api
 	}
 	c.acknowledged.Store(&processedEvent{})
 	c.scanned.Store(&scanProgress{})
+	c.granted.Store(new(c.saved))
 	c.saving, c.stopSaving = context.WithCancelCause(context.WithoutCancel(ctx))
 	go c.watchGrants(c.saved)
 	go c.saveContinuously()
@@ -276,7 +279,7 @@ func (c *Consumer) ReadPages(ctx context.Context) iter.Seq2[api.EventPage, error
 		// In a filtered copy, a newly exported event can follow later ones. The node would skip those, and so would the cursor.
 		request, until := c.request, c.request.Filter.Until
 		request.Filter.Until = time.Time{}
-		for page, err := range api.ReplayPages(ctx, c.store, request) {
+		for page, err := range c.readGrantedPages(ctx, request) {
 			if err != nil && c.saving.Err() != nil {
 				err = context.Cause(c.saving)
 			}

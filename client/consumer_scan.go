@@ -51,7 +51,7 @@ func (c *Consumer) findScanAfter(processed api.Cursor) api.Token {
 // buildSave returns the next save, which has the last acknowledged event or else a later token.
 func (c *Consumer) buildSave() savedCursor {
 	save := c.saved
-	save.ScanStart = ""
+	save.ScanStart, save.ReadPrefixes = "", c.granted.Load().ReadPrefixes
 	switch token := c.findUnsavedScan(); {
 	case c.hasUnsavedCursor():
 		save.processedEvent = *c.acknowledged.Load()

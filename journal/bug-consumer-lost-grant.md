@@ -9,5 +9,27 @@ The first version took an absent list for "everything". A node of the first rele
 
 `TestConsumerPassesNoEventThatItsUserCanNoLongerRead` in `client` failed before.
 
-Cost: after a deliberate removal of a grant, the consumer needs a new name. A quiet follower saves nothing, as a tester showed, so one of a limited user also checks every 5 s
-(`TestQuietFollowerStopsWhenItsUserLosesASelectedGrant`). A grant that is removed and restored between two checks still goes unnoticed.
+Cost: after a deliberate removal of a grant, the consumer needs a new name.
+
+## A grant that is missing briefly
+
+A quiet follower saves nothing, as a tester showed, so one of a limited user also checks every 5 s (`TestQuietFollowerStopsWhenItsUserLosesASelectedGrant`).
+A grant that was removed and restored between two checks still went unnoticed, by groups too. So did one that a single node lacked, because the status and the pages can come from different nodes.
+
+The check is now part of the read. A request lists the prefixes that it relies on, and the node compares them with the principal by which it filters that page, plan or block group.
+A reload that changes the grants already ended each call, so the resumed one is refused. A consumer that receives an event of a new grant adds it to the list, and reads that page again.
+The periodic checks remain for nodes that ignore the list. An HTTP poll needed no change, because it has one principal for its check and its reads.
+
+Reporting the grants in each page was the alternative. It needs a field in pages, plans and block groups, and a comparison in each reader.
+
+`TestReaderPassesNoEventOfAGrantThatIsMissingBetweenTwoStatusRequests` in `test/security` failed before. Cost: the prefixes in each request, and one comparison per event and grant for a limited user.
+
+## Still open: a member with wider grants
+
+Such a member also receives the streams that the group's first member could not read, so the group gets a part of those. Three changes were considered, and each is worse:
+
+- Omitting them. A group whose only user is granted a new site receives that site today, and would then skip it for good without an error.
+- Refusing that member. The same group would stop.
+- Widening the group. One run by an administrator would lock out all other members.
+
+A fix must tell the first member's user from another, which the group's state does not record. `TestKnownIssueMemberWithWiderGrantsReceivesOnlyTheStreamsOfItsGroup` shows it.

@@ -1127,8 +1127,10 @@ type ReadEventsRequest struct {
 	// If it is positive, SubscribeEvents ends with status OK once it has sent
 	// this many events and Replay.PlanReplay can continue from its last page.
 	PlanAfterEvents uint64 `protobuf:"varint,18,opt,name=plan_after_events,json=planAfterEvents,proto3" json:"plan_after_events,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The request is refused unless the user may read every stream with one of these prefixes. They select nothing.
+	RequiredPrefixes []string `protobuf:"bytes,19,rep,name=required_prefixes,json=requiredPrefixes,proto3" json:"required_prefixes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadEventsRequest) Reset() {
@@ -1278,6 +1280,13 @@ func (x *ReadEventsRequest) GetPlanAfterEvents() uint64 {
 		return x.PlanAfterEvents
 	}
 	return 0
+}
+
+func (x *ReadEventsRequest) GetRequiredPrefixes() []string {
+	if x != nil {
+		return x.RequiredPrefixes
+	}
+	return nil
 }
 
 // EventPage may be empty although end is false.
@@ -2742,7 +2751,7 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x06mirror\x18\x04 \x01(\v2\x19.realmlog.v1.MirrorStatusR\x06mirror\x12\x1f\n" +
 	"\vfounding_id\x18\x06 \x01(\tR\n" +
 	"foundingId\x12\x18\n" +
-	"\ahistory\x18\a \x01(\x06R\ahistoryJ\x04\b\x05\x10\x06\"\xe0\x04\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistoryJ\x04\b\x05\x10\x06\"\x8d\x05\n" +
 	"\x11ReadEventsRequest\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
@@ -2762,7 +2771,8 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x05token\x18\x0f \x01(\tR\x05token\x12\x18\n" +
 	"\aorigins\x18\x10 \x03(\tR\aorigins\x12%\n" +
 	"\x0estream_pattern\x18\x11 \x01(\tR\rstreamPattern\x12*\n" +
-	"\x11plan_after_events\x18\x12 \x01(\x04R\x0fplanAfterEventsB\x14\n" +
+	"\x11plan_after_events\x18\x12 \x01(\x04R\x0fplanAfterEvents\x12+\n" +
+	"\x11required_prefixes\x18\x13 \x03(\tR\x10requiredPrefixesB\x14\n" +
 	"\x12_since_unix_microsB\x14\n" +
 	"\x12_until_unix_microsB\x0e\n" +
 	"\f_founding_idJ\x04\b\f\x10\r\"\xeb\x01\n" +

@@ -956,6 +956,17 @@ func (m *ReadEventsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RequiredPrefixes) > 0 {
+		for iNdEx := len(m.RequiredPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RequiredPrefixes[iNdEx])
+			copy(dAtA[i:], m.RequiredPrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequiredPrefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
 	if m.PlanAfterEvents != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlanAfterEvents))
 		i--
@@ -2922,6 +2933,12 @@ func (m *ReadEventsRequest) SizeVT() (n int) {
 	}
 	if m.PlanAfterEvents != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlanAfterEvents))
+	}
+	if len(m.RequiredPrefixes) > 0 {
+		for _, s := range m.RequiredPrefixes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6169,6 +6186,42 @@ func (m *ReadEventsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredPrefixes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RequiredPrefixes = append(m.RequiredPrefixes, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

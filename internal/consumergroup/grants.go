@@ -18,7 +18,7 @@ func (g *group) checkGrants(settings *api.GroupSettings) error {
 
 // FindMissingGrant returns a prefix that settings select and readPrefixes, as in api.Status, do not cover.
 func FindMissingGrant(settings *api.GroupSettings, readPrefixes []string) (prefix string, isMissing bool) {
-	for _, required := range listRequiredPrefixes(settings) {
+	for _, required := range ListRequiredPrefixes(settings) {
 		if len(readPrefixes) > 0 && !slices.ContainsFunc(readPrefixes, func(granted string) bool { return strings.HasPrefix(required, granted) }) {
 			return required, true
 		}
@@ -26,8 +26,8 @@ func FindMissingGrant(settings *api.GroupSettings, readPrefixes []string) (prefi
 	return "", false
 }
 
-// listRequiredPrefixes returns what the filter selects of settings.ReadPrefixes, apart from the state of consumers.
-func listRequiredPrefixes(settings *api.GroupSettings) []string {
+// ListRequiredPrefixes returns what the filter selects of settings.ReadPrefixes, apart from the state of consumers.
+func ListRequiredPrefixes(settings *api.GroupSettings) []string {
 	filter := settings.Filter()
 	var originPrefixes []string
 	for _, pattern := range settings.Origins {

@@ -180,6 +180,7 @@ func (m *Member) openReader(ctx context.Context, current *session) (*reader, err
 	}
 	opened := newReader(&start, indexes)
 	opened.request.Wait, opened.request.Limit, opened.request.ReuseBuffers = m.options.Wait, m.options.Limit, m.options.ReuseBuffers
+	opened.request.Filter.RequiredPrefixes = ListRequiredPrefixes(start.settings)
 	m.updateSession(func() { current.tracker.Token = decodeToken(opened.request.Token) })
 	return opened, opened.checkStarts(ctx, m.store)
 }

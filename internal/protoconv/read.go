@@ -42,6 +42,7 @@ func ToReadEventsRequest(request api.ReadEventsRequest) *pb.ReadEventsRequest {
 		History: uint64(request.History), FoundingId: toFoundingID(request.History), Token: string(request.Token),
 		StreamPrefix: request.Filter.LiteralPrefix(), Origins: request.Filter.Origins, Types: request.Filter.Types,
 		SinceUnixMicros: toTimeBound(request.Filter.Since), UntilUnixMicros: toTimeBound(request.Filter.Until),
+		RequiredPrefixes: request.Filter.RequiredPrefixes,
 	}
 	if message.StreamPrefix != request.Filter.StreamPrefix {
 		message.StreamPattern = request.Filter.StreamPrefix
@@ -57,7 +58,7 @@ func FromReadEventsRequest(message *pb.ReadEventsRequest) api.ReadEventsRequest 
 		History: fromHistory(message.History, message.GetFoundingId()), Token: api.Token(message.Token),
 		Filter: api.Filter{
 			StreamPrefix: cmp.Or(message.StreamPattern, message.StreamPrefix), Origins: message.Origins, Types: message.Types,
-			Since: fromTimeBound(message.SinceUnixMicros), Until: fromTimeBound(message.UntilUnixMicros),
+			Since: fromTimeBound(message.SinceUnixMicros), Until: fromTimeBound(message.UntilUnixMicros), RequiredPrefixes: message.RequiredPrefixes,
 		},
 	}
 }

@@ -41,9 +41,14 @@ func (b backend) ReadEvents(ctx context.Context, request api.ReadEventsRequest) 
 	return page, err
 }
 
-// narrowReplay returns an error unless principal can read some of the replay of realm with filter.
+// narrowReplay returns an error unless principal can read some of the replay of realm with filter, and all of its RequiredPrefixes.
 // It narrows filter to the grants as far as one prefix can, which lets the store skip unrelated history.
 func narrowReplay(principal *auth.Principal, realm string, filter *api.Filter) error {
+	for _, required := range filter.RequiredPrefixes {
+		if err := principal.Require(auth.RoleRead, required); err != nil {
+			return err
+		}
+	}
 	scope := filter.LiteralPrefix()
 	if realm != "" && !strings.HasPrefix(scope, realm+"/") {
 		scope = realm + "/"
