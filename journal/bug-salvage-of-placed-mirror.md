@@ -15,7 +15,7 @@ Plain success was rejected, because the operator would not try the survivor that
 was rejected, because it changed the format and came too late. Segments after a gap are not saved: a restored log cannot have one.
 
 **Tests.** `TestOneNodeSalvagesItsPartOfAPlacedMirrorAndNamesTheRest` on real processes, `TestOneNodeSalvagesItsPartOfAPlacedMirror`,
-`TestSalvageWithoutRaftStateKeepsFencesAndArchiveNames`. The tester's script passes.
+`TestSalvageWithoutRaftStateKeepsFencesAndArchiveNames`. Each fails when `findReadablePrefixEnd` and `SaveChanges` are disabled. The tester's script passes.
 
 **Cost.** One synced file per such change, and one block request per remote segment in a salvage.
 A directory that this build has never run on has no such file; there only an empty fork archive is recognized as incomplete.
