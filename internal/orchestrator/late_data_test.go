@@ -154,13 +154,14 @@ func TestConsumerOfManyInputsFinishesUnderContinuousArrivals(t *testing.T) {
 				site.applyJobs(rollup, newJob("forecast", "rollup/{0..11}"), newJob("half/{n}", "rollup/{n}{0..5}"), newJob("report", "half/{1,2}"))
 				id := site.createWant(name)
 				// All inputs together take 18 s, and each is rebuilt 4 s after an event.
-				for count := 0; site.getWant(id).State != api.WantSatisfied; count++ {
-					require.Less(t, count, 40, "the consumer does not finish")
+				// The consumer must finish within five times those 18 s.
+				for range 11 {
 					for hour := range 26 {
 						site.appendReading(fmt.Sprint("sensor/", hour, "/a"), "{}")
 					}
 					advanceTime(8 * time.Second)
 				}
+				require.Equal(t, api.WantSatisfied, site.getWant(id).State)
 				site.requireIdle()
 				site.requireStale()
 			})

@@ -206,10 +206,11 @@ func TestTaintAndBackfillForARelayedRealmWithoutJobsFail(t *testing.T) {
 		backfillID := call(t, site.CreateBackfill, api.CreateBackfillRequest{Partition: "other/a/{1..3}"}).ID
 		advanceTime(4 * time.Minute)
 		require.Equal(t, api.TaintPending, call(t, site.GetTaint, api.GetRequest{ID: taintID}).State, "the owner may yet add the mirror")
-		taint := call(t, site.GetTaint, api.GetRequest{ID: taintID, Wait: true})
+		advanceTime(11 * time.Minute)
+		taint := call(t, site.GetTaint, api.GetRequest{ID: taintID})
 		require.Equal(t, api.TaintFailed, taint.State)
 		require.Contains(t, taint.Message, `realm "other" does not mirror realm "site"`)
-		backfill := call(t, site.GetBackfill, api.GetRequest{ID: backfillID, Wait: true})
+		backfill := call(t, site.GetBackfill, api.GetRequest{ID: backfillID})
 		require.Equal(t, api.BackfillFailed, backfill.State)
 		require.Equal(t, taint.Message, backfill.Message)
 		site.requireIdle()
