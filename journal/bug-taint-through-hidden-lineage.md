@@ -18,13 +18,32 @@ forecasts for the whole cut, and that a chain of 41 partitions sent 41 confirmat
 A limit by contact alone was rejected, because a confirmation can wait behind days of backlog on a link that is up.
 The same tester found that a taint from a client of headquarters sent none; it now does, and blocks hidden lineage while it is open.
 
-**Not fixed.** A site that is cut off, or over 10 s behind, still uses those instances until headquarters has its taint
-(`TestKnownIssueCutOffSiteUsesNothingThatItsTaintReachesThroughAHiddenPartition`). Only the exact option keeps both promises.
-
 **Tests.** `TestSiteUsesNothingThatATaintReachesThroughAHiddenPartition` and `TestCutOffSiteKeepsBuildingFromAHiddenLineageAfterATaint`.
 
 **Cost.** After a client's taint, instances with a hidden ancestor wait for a round trip, at most 10 s. No format change: an earlier release refuses the confirmation
 at its import, which can precede the end of the cascade by a few steps, and lists it as `failed`.
 
-A tester found one more open case, without a cut. Headquarters taints its own partition, whose lineage leads through the site, then through a partition that is not exported, and back to the site.
-A want that follows at once gets the old instance, because the site cannot follow the invalidation that it imports. No fix was attempted yet.
+## The exact fix
+
+Two cases stayed open, both found by an independent model tester. A cut-off site used those instances until headquarters had its taint. And without a cut, a want of
+headquarters overtook its own taint if the lineage led through the site, a hidden partition and the site again. A third showed when a lead was tested: a want at the site missed a late event behind a hidden partition.
+
+**Options.**
+
+- The ancestors in the partition's record. Every site would read the other sites' names, and a redaction changes the permanent rules of filtered copies.
+- Digests of their run IDs in that record. It grows with the fleet, and each site would receive all of it.
+- A message for each exported instance. A model for each of 1,000 sites over one total would cause a million messages.
+- Chosen: one message for each local input of an exportable partition, in the outbox of each realm that contributed to it, with only that realm's instances.
+  The site files it under the hidden run ID, which it sees among the inputs, and its lineage check continues there.
+
+The message is sent when the consumer's run starts, and when another realm wants the partition. An earlier release skips it, so no format version is needed.
+
+Blocking for every taint would let a late event stop a cut-off site's builds, which is the first regression again. So an instance that only a late event or a lost output has replaced blocks for 10 s, and only in contact.
+
+**Tests.** `TestCutOffSiteUsesNothingThatItsTaintReachesThroughAHiddenPartition`, `TestWantFollowsAnAppliedTaintThatReturnsThroughAHiddenPartition`, `TestWantReflectsALateEventWhoseLineagePassesThroughAHiddenPartition`,
+`TestCutOffSiteKeepsBuildingFromAHiddenLineageAfterALateEvent` and `TestEachRealmLearnsOnlyItsOwnHiddenAncestorsOnce`. Each fails without the messages.
+
+**Cost.** Up to 1,000 reads at headquarters for each such input, and one message and one stream for each contributing site. What a client's taint does reach now waits for the heal, as with visible lineage.
+
+**Still open.** The confirmation remains the only protection for lineage beyond the limits, for lineage that passes through a second site, and for an instance
+that was built before the upgrade or its export, until a site wants it. `TestKnownIssueCutOffSiteUsesNothingThatItsTaintReachesThroughAnUnreportedAncestor` shows the last.

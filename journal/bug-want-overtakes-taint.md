@@ -24,4 +24,4 @@ The first version checked only while a taint was open. Another independent model
 **Tests.** `TestWantForAThirdRealmUsesNothingThatTheRequesterHasTainted` and `TestWantForAThirdRealmUsesNothingThatAnAppliedTaintReachesThroughACutOffRealm`.
 
 **Cost.** Such a want is refused with `unavailable`, not kept pending, until the cut ends. Once a realm with remote inputs has had a taint, a want for another realm reads its lineage, up to 10,000 streams.
-Larger or hidden lineage and backfills are not checked; their instances are rebuilt once the taint arrives.
+A backfill shares that limit among its partitions; it was first not checked at all, which the first test now covers. Larger lineage is not checked; its instances are rebuilt once the taint arrives.

@@ -206,6 +206,25 @@ func TestExportsLimitTheRequestsOfASiteThatHasNotSubscribedUnlessItIsLegacy(t *t
 	require.Equal(t, api.CodePermissionDenied, hq.checkPartitions("site-new", "hq/public/1", "hq/hidden/1"))
 }
 
+func TestLineageIsHiddenOnlyBehindAPartitionThatAFilteredRealmMayGet(t *testing.T) {
+	hq := newOrigin(t, machine.Config{})
+	hidesLineage := func(realm, name string) bool {
+		isHidden, err := hq.config.HidesLineage(hq.openSnapshot("hq"), []string{realm}, name)
+		require.NoError(t, err)
+		return isHidden
+	}
+	hq.electLeader("hq/build/partition/public/")
+	hq.commitPlans()
+	hq.publishJob("site", "@hq/map/{area}")
+	require.True(t, hidesLineage("site", "hq/public/1"))
+	require.True(t, hidesLineage("site", "hq/map/north"))
+	require.False(t, hidesLineage("site", "hq/private"))
+	require.False(t, hidesLineage("other", "hq/map/north"))
+	hq.electLeader("hq/")
+	hq.commitPlans()
+	require.False(t, hidesLineage("site", "hq/public/1"))
+}
+
 func TestTaintOfASiteDoesNotNameHiddenConsumers(t *testing.T) {
 	hq := newOrigin(t, machine.Config{})
 	site := hq.newReceiver(siteConfig, "id")

@@ -2,6 +2,7 @@ package export
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -67,6 +68,18 @@ func (c *Config) ArePartitionsExported(own Snapshot, realm string, names []strin
 		streams = append(streams, stream)
 	}
 	return matchAll(selections, (*selection).covers, streams...)
+}
+
+// HidesLineage reports whether one of realms may get the partition name of own, but is not sent all its partitions.
+func (c *Config) HidesLineage(own Snapshot, realms []string, name string) (bool, error) {
+	policy, err := own.ReadPolicy(own.End)
+	if policy == nil {
+		return false, err
+	}
+	published, err := own.readCatalog(own.End)
+	return err == nil && slices.ContainsFunc(realms, func(realm string) bool {
+		return mayGrantPartition(policy, published, realm, name) && !c.IsUpstream(realm) && !policy.Rules.Allows(realm, model.KindPartition.Stream(own.realm, ""))
+	}), err
 }
 
 // readSelections returns the last selection of each subscriber of realm.

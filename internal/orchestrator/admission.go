@@ -23,15 +23,17 @@ const (
 const clientTaintTimeout = 5 * time.Second
 
 // admitRequest refuses a want, taint or backfill that cannot be served, unless one with id was accepted before.
-func (q *query) admitRequest(kind model.Kind, id, firstPartition string) error {
+// The parameter names has its first partitions, which are in one realm.
+func (q *query) admitRequest(kind model.Kind, id string, names ...string) error {
+	firstPartition := names[0]
 	refusal := q.checkNewRequest(kind, firstPartition)
 	if api.CodeOf(refusal) == api.CodeUnavailable {
 		return refusal
 	}
 	if refusal == nil && kind != model.KindTaint && partition.Realm(firstPartition) != q.config.Realm {
 		refusal = q.awaitClientTaints()
-		if refusal == nil && kind == model.KindWant {
-			refusal = q.awaitValidLineage(firstPartition)
+		if refusal == nil {
+			refusal = q.awaitValidLineage(names)
 		}
 	}
 	if refusal == nil {

@@ -18,7 +18,11 @@ func (o *Orchestrator) CreateBackfill(ctx context.Context, request api.CreateBac
 	id, err := resolveID(request.ID)
 	err = cmp.Or(err, zoneErr, rangeErr, created.ValidateOptions())
 	if err == nil {
-		err = q.admitRequest(model.KindBackfill, id, names.At(0))
+		firstNames := make([]string, min(names.Len(), maxRemoteLineageCost))
+		for index := range firstNames {
+			firstNames[index] = names.At(index)
+		}
+		err = q.admitRequest(model.KindBackfill, id, firstNames...)
 	}
 	if err != nil {
 		return api.Backfill{}, err

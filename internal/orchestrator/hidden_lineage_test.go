@@ -1,12 +1,16 @@
 package orchestrator
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 // runWithHiddenLineage builds site/rollup/1, hq/total, hq/model and site/forecast, each from the one before. The site cannot read hq/total.
@@ -23,6 +27,7 @@ func runWithHiddenLineage(t *testing.T, test func(t *testing.T, hq, site *testRe
 			}
 			return true, nil
 		}
+		hq.settings.HidesLineage = func(_ []string, name string) (bool, error) { return name == "hq/model", nil }
 		hq.restartNode()
 		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
 		hq.applyJobs(newJob("total", "@site/rollup/1"), newJob("model", "total"))
@@ -74,4 +79,134 @@ func TestCutOffSiteKeepsBuildingFromAHiddenLineageAfterATaint(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWantFollowsAnAppliedTaintThatReturnsThroughAHiddenPartition(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		store := &hidingStore{Store: filteredStatusStore{site.store}, stream: "hq/build/partition/total"}
+		store.isHidden.Store(true)
+		site.settings.Store = store
+		site.restartNode()
+		hq := startRealm(t, "hq")
+		hq.settings.AreExported = func(_ string, partitions []string) (bool, error) {
+			if slices.Contains(partitions, "hq/total") {
+				return false, api.Errorf(api.CodePermissionDenied, "hq/total is not exported")
+			}
+			return true, nil
+		}
+		hq.settings.HidesLineage = func(_ []string, name string) (bool, error) { return name != "hq/total", nil }
+		hq.restartNode()
+		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
+		hq.applyJobs(newJob("model"), newJob("total", "@site/forecast"), newJob("report", "total"))
+		site.applyJobs(newJob("forecast", "@hq/model"), newJob("summary", "@hq/report"))
+		hq.startWorker("w", 1)
+		site.startWorker("w", 1)
+		site.build("site/summary")
+		invalid := site.getPartition("site/summary")
+		// The invalidation and the want arrive together, as over a link with a long round trip.
+		isLinkUp.Store(false)
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/model"})
+		id := hq.createWant("site/summary")
+		isLinkUp.Store(true)
+		require.NotEqual(t, invalid.RunID, hq.awaitWant(id, api.WantSatisfied).RunID)
+		site.requireIdle()
+		hq.requireIdle()
+	})
+}
+
+func TestCutOffSiteUsesNothingThatItsTaintReachesThroughAHiddenPartition(t *testing.T) {
+	runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
+		invalid := site.getPartition("site/forecast")
+		setLinkState(false)
+		advanceTime(time.Minute)
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+		forecastID, planID := site.createWant("site/forecast"), site.createWant("site/plan")
+		advanceTime(time.Minute)
+		site.restartNode()
+		site.build("site/summary/1")
+		for _, id := range []string{forecastID, planID} {
+			site.requireBlocked(id, "realm hq has tainted hq/total, whose input site/rollup/1 is invalid")
+		}
+		setLinkState(true)
+		require.NotEqual(t, invalid.RunID, site.awaitWant(forecastID, api.WantSatisfied).RunID)
+		site.awaitWant(planID, api.WantSatisfied)
+		site.requireRunCount("site/plan", 1)
+	})
+}
+
+// addRollupSources makes the events below sensor/1/ late ones for site/rollup/1 of runWithHiddenLineage.
+func (r *testRealm) addRollupSources() {
+	r.applyJobs(newSourceJob("rollup/{n}", api.JobSource{StreamPrefix: "sensor/{n}/"}))
+	advanceTime(time.Second)
+}
+
+func TestWantReflectsALateEventWhoseLineagePassesThroughAHiddenPartition(t *testing.T) {
+	runWithHiddenLineage(t, func(t *testing.T, hq, site *testRealm, _ func(bool)) {
+		outdated := site.getPartition("site/forecast")
+		site.addRollupSources()
+		site.appendReading("sensor/1/late", "{}")
+		require.NotEqual(t, outdated.RunID, site.build("site/forecast").RunID)
+		hq.requireRunCount("hq/model", 2)
+	})
+}
+
+func TestCutOffSiteKeepsBuildingFromAHiddenLineageAfterALateEvent(t *testing.T) {
+	for cutAge, maxDelay := range map[time.Duration]time.Duration{0: 15 * time.Second, time.Minute: 4 * time.Second} {
+		t.Run(cutAge.String(), func(t *testing.T) {
+			runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
+				site.addRollupSources()
+				setLinkState(false)
+				advanceTime(cutAge)
+				site.appendReading("sensor/1/late", "{}")
+				id := site.createWant("site/plan")
+				advanceTime(maxDelay)
+				require.Equal(t, api.WantSatisfied, site.getWant(id).State)
+				site.requireRunCount("site/rollup/1", 2)
+
+				// A client's taint also declares the replaced instance wrong.
+				call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+				id = site.createWant("site/plan")
+				advanceTime(time.Minute)
+				site.requireBlocked(id, "whose input site/rollup/1 is invalid")
+			})
+		})
+	}
+}
+
+func TestEachRealmLearnsOnlyItsOwnHiddenAncestorsOnce(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		const inputCount = 300
+		hq, other := startRealm(t, "hq"), startRealm(t, "other")
+		hq.settings.HidesLineage = func(_ []string, name string) (bool, error) { return name != "hq/private", nil }
+		hq.restartNode()
+		hq.applyJobs(newJob("part/{n}", "@{site,other}/rollup"), newJob("total", "part/1"), newJob("model/{n}", "total"),
+			newJob("sum", "@site/rollup"), newJob("private", "sum"), newJob("wide", fmt.Sprintf("part/{1..%d}", inputCount)))
+		for _, realm := range []*testRealm{site, other} {
+			linkRealms(hq, realm)
+			realm.applyJobs(newJob("rollup"))
+			realm.startWorker("w", 1)
+		}
+		hq.startWorker("w", 100)
+		refusalCount := 0
+		hq.store.Intercept(func(appends []api.StreamAppend, commit func() ([]api.AppendResult, error)) ([]api.AppendResult, error) {
+			if len(appends) == 3 && appends[1].Stream == model.KindOutbox.Stream("hq", "other") && refusalCount == 0 {
+				refusalCount++
+				return buildtest.RefuseAppends(appends, commit)
+			}
+			return commit()
+		})
+		for _, name := range []string{"hq/model/1", "hq/model/2", "hq/private", "hq/wide"} {
+			hq.build(name)
+		}
+		advanceTime(time.Second)
+		require.Equal(t, 1, refusalCount)
+		for _, realm := range []*testRealm{site, other} {
+			name := realm.store.Realm + "/rollup"
+			page := call(t, realm.store.ReadEvents, api.ReadEventsRequest{Realm: realm.store.Realm, Filter: api.Filter{StreamPrefix: model.NameAncestorStream(realm.store.Realm, "")}, Limit: 1000})
+			require.Len(t, page.Events, inputCount+1, "one for hq/total and for each part")
+			for _, event := range page.Events {
+				require.JSONEq(t, fmt.Sprintf(`{"instances":[{"partition":%q,"run_id":%q}]}`, name, realm.getPartition(name).RunID), string(event.Data))
+			}
+		}
+	})
 }

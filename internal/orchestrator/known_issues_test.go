@@ -45,8 +45,13 @@ func TestKnownIssueCanceledWantGetsNoRunAfterAChangeOfLeaderDuringASecondCut(t *
 	})
 }
 
-func TestKnownIssueCutOffSiteUsesNothingThatItsTaintReachesThroughAHiddenPartition(t *testing.T) {
-	runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
+func TestKnownIssueCutOffSiteUsesNothingThatItsTaintReachesThroughAnUnreportedAncestor(t *testing.T) {
+	runWithHiddenLineage(t, func(t *testing.T, hq, site *testRealm, setLinkState func(bool)) {
+		// Like an earlier release, hq reports no ancestors.
+		hq.settings.HidesLineage = nil
+		hq.restartNode()
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+		site.requireIdle()
 		setLinkState(false)
 		advanceTime(time.Minute)
 		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})

@@ -44,8 +44,9 @@ type Config struct {
 	// HeartbeatInterval, LeaseTimeout and TrustedRealms are as in scheduler.Config.
 	HeartbeatInterval, LeaseTimeout time.Duration
 	TrustedRealms                   []string
-	// AreExported is as in scheduler.Environment.
-	AreExported func(realm string, partitions []string) (bool, error)
+	// AreExported and HidesLineage are as in scheduler.Environment.
+	AreExported  func(realm string, partitions []string) (bool, error)
+	HidesLineage func(realms []string, partition string) (bool, error)
 	// DeclareOrigin makes the node list origin among its mirrors before that has connected. It may be nil.
 	DeclareOrigin func(origin string)
 	// ReadBuildState returns the last position that retention has deleted, and the encoded model.Checkpoint of that prefix. It may be nil.
@@ -214,7 +215,7 @@ func (o *Orchestrator) newEnvironment(ctx context.Context) scheduler.Environment
 			}
 			return guardRead(&o.readGuard, request.Stream, read)
 		},
-		AreExported: o.config.AreExported,
+		AreExported: o.config.AreExported, HidesLineage: o.config.HidesLineage,
 		ReadEvents: func(request api.ReadEventsRequest) (api.EventPage, error) {
 			return guardRead(&o.readGuard, cmp.Or(request.Filter.StreamPrefix, request.Realm), func() (api.EventPage, error) {
 				return readWithTimeout(ctx, o.config.Store.ReadEvents, request)

@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	// maxRemoteLineageCost bounds the reads of one findRemoteBlocker.
+	// maxRemoteLineageCost bounds the reads of one findBlockedPartition.
 	maxRemoteLineageCost      = 10_000
 	remoteLineagePollInterval = 100 * time.Millisecond
 )
 
-// awaitValidLineage waits while the owner of the partition name could answer a want from an instance that
+// awaitValidLineage waits while the owner of the partitions names could answer a want from an instance that
 // a taint of the local realm will reach. The owner learns of that only from an invalidation, which must precede the want.
-func (q *query) awaitValidLineage(name string) error {
+func (q *query) awaitValidLineage(names []string) error {
 	for deadline := time.Now().Add(clientTaintTimeout); ; {
-		blocker, err := q.newQuery(q.ctx).findRemoteBlocker(name)
+		name, blocker, err := q.newQuery(q.ctx).findBlockedPartition(names)
 		if blocker == "" || err != nil {
 			return err
 		}
@@ -30,15 +30,25 @@ func (q *query) awaitValidLineage(name string) error {
 	}
 }
 
-// findRemoteBlocker checks the first instance outside the owner's realm on each path through the recorded or declared inputs of name.
-func (q *query) findRemoteBlocker(name string) (blocker string, err error) {
+// findBlockedPartition returns the first of names for which findRemoteBlocker has a result.
+func (q *query) findBlockedPartition(names []string) (name, blocker string, err error) {
 	var check *model.LineageCheck
-	owner := partition.Realm(name)
-	if err := q.fold.withState(q.ctx, func(state *model.State) { check = state.NewLineageCheckFor(owner) }); err != nil || check == nil {
-		return "", err
+	if err := q.fold.withState(q.ctx, func(state *model.State) { check = state.NewLineageCheckFor(partition.Realm(names[0])) }); err != nil || check == nil {
+		return "", "", err
 	}
 	check.Budget = maxRemoteLineageCost
 	isVisited := make(map[api.Instance]bool)
+	for _, name := range names {
+		if blocker, err := q.findRemoteBlocker(check, name, isVisited); blocker != "" || err != nil {
+			return name, blocker, err
+		}
+	}
+	return "", "", nil
+}
+
+// findRemoteBlocker checks the first instance outside the owner's realm on each path through the recorded or declared inputs of name.
+func (q *query) findRemoteBlocker(check *model.LineageCheck, name string, isVisited map[api.Instance]bool) (blocker string, err error) {
+	owner := partition.Realm(name)
 	for queue := []api.Instance{{Partition: name}}; len(queue) > 0 && blocker == "" && q.cost < maxRemoteLineageCost; queue = queue[1:] {
 		var inputs []api.Instance
 		switch instance := queue[0]; {

@@ -28,6 +28,7 @@ func TestWantForAThirdRealmUsesNothingThatTheRequesterHasTainted(t *testing.T) {
 		for _, name := range []string{"third/order/1", "third/order/unbuilt"} {
 			requireRefusal(t, hq.CreateWant, api.CreateWantRequest{Partition: name}, api.CodeUnavailable, `taint "t"`)
 		}
+		requireRefusal(t, hq.CreateBackfill, api.CreateBackfillRequest{Partition: "third/{unrelated,order/1}"}, api.CodeUnavailable, `taint "t"`)
 		hq.build("third/unrelated")
 		// The owner of the taint applies it before this want.
 		orderedID := hq.createWant("site/summary")

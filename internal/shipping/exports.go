@@ -89,3 +89,8 @@ func (s *Shipper) isMirrorFiltered(status api.MirrorStatus) bool {
 func (s *Shipper) ArePartitionsExported(realm string, partitions []string) (bool, error) {
 	return s.exporter.ArePartitionsExported(realm, partitions)
 }
+
+// HidesLineage reports whether one of realms may get the local partition, but not every other one.
+func (s *Shipper) HidesLineage(realms []string, partition string) (bool, error) {
+	return s.exporter.HidesLineage(realms, partition)
+}

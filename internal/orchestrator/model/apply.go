@@ -99,6 +99,9 @@ func (s *State) applySchedulerEvent(event api.Event) error {
 	case InboxStream(s.Realm):
 		return applyData(event, TypeStreamImported, s.applyImport)
 	}
+	if event.Type == TypeAncestorsImported {
+		s.notifyObserver(TaintsKey.Kind, TaintsKey.Name)
+	}
 	return nil
 }
 

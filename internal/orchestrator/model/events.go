@@ -360,6 +360,8 @@ type Message struct {
 	Taint          *TaintCreated       `json:"taint,omitempty"`
 	Backfill       *BackfillCreated    `json:"backfill,omitempty"`
 	CancelBackfill bool                `json:"cancel_backfill,omitempty"`
+	// Ancestors is no request. ID is then that of the sender's run.
+	Ancestors *HiddenAncestors `json:"ancestors,omitempty"`
 }
 
 // StreamImported has an ImportCursor, or the IDs of outgoing taints that have taken effect in their owner and here.

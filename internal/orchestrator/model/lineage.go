@@ -3,6 +3,7 @@ package model
 import (
 	"errors"
 	"maps"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
@@ -22,7 +23,10 @@ var ErrBudgetExhausted = errors.New("the lineage check has used its budget")
 type LineageCheck struct {
 	// Budget is the count of instances that may still be read.
 	Budget int
+	// AwaitsReplacement reports whether the hidden consumers in owner of a local instance that was replaced at taintedAt are still blocked. It may be nil.
+	AwaitsReplacement func(owner string, taintedAt time.Time) bool
 
+	awaitsReplacement bool
 	realm             string
 	lastTaintPosition api.Position
 	isCascading       bool
@@ -195,6 +199,9 @@ func (c *LineageCheck) checkInstance(reader Reader, instance, consumer api.Insta
 		if runIDs, err := c.readInvalidatedRuns(reader, owner); !runIDs[instance.RunID] {
 			return "", nil, err
 		}
+	case IsNotExported(err):
+		inputs, err = c.listHiddenAncestors(reader, instance)
+		return "", inputs, err
 	case IsUnreadable(err):
 		return "", nil, nil
 	case err != nil:

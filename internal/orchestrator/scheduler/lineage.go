@@ -21,13 +21,17 @@ type taintBarrier struct {
 	blocked, unfinished keyQueue
 }
 
-func (s *Scheduler) resumeLineageChecks() {
+func (s *Scheduler) resumeLineageChecks(isPollDue bool) {
 	barrier := &s.barrier
+	if isPollDue && barrier.check != nil && barrier.check.IsTimeDependent() && barrier.unfinished.Len() == 0 {
+		barrier.check = nil
+	}
 	for barrier.check == nil && barrier.blocked.Len() > 0 {
 		s.markDirty(barrier.blocked.pop())
 	}
 	if barrier.check == nil || barrier.unfinished.Len() == 0 && barrier.check.CountResults() > maxLineageResults {
 		barrier.check = s.state.NewLineageCheck()
+		barrier.check.AwaitsReplacement = s.awaitsReplacement
 	}
 	barrier.check.Budget = maxRoundLineageReads
 	for barrier.unfinished.Len() > 0 {

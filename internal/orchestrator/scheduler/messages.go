@@ -41,6 +41,8 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event, refusal s
 		err = s.importWantDeadline(batch, origin, message)
 	case message.CancelBackfill:
 		err = s.importBackfillCancel(batch, origin, message.ID)
+	case message.Ancestors != nil:
+		s.importAncestors(batch, event, origin, message)
 	case message.WantOutcome != nil:
 		err = s.importWantOutcome(batch, origin, model.TrimReusePrefix(message.ID), *message.WantOutcome)
 	}
@@ -128,7 +130,10 @@ func (s *Scheduler) admitWant(batch *model.Batch, id string, created model.WantC
 	batch.CreateWant(id, created)
 	if refusal != "" {
 		batch.EndWant(id, model.WantOutcome{State: api.WantFailed, Message: refusal})
+		return
 	}
+	// The partition may have been built before it was exported.
+	s.queueAncestorReport(created.Partition)
 }
 
 // admitTaint fails the taint with refusal, unless that is empty.

@@ -72,6 +72,8 @@ type Environment struct {
 	// AreExported reports whether another realm has been sent the local partitions. Nil means always.
 	// Its error has api.CodePermissionDenied if that realm may not have one of them.
 	AreExported func(realm string, partitions []string) (bool, error)
+	// HidesLineage reports whether one of realms may get the local partition, but not every other one. Nil means never.
+	HidesLineage func(realms []string, partition string) (bool, error)
 }
 
 // Decision is one atomic append.
@@ -119,6 +121,10 @@ type Scheduler struct {
 	lastRenewalCheck time.Duration
 	// backlogs is keyed by origin. It outlives an epoch, because it cannot be derived from the State.
 	backlogs map[string]*backlog
+	// unreported has the partitions whose hidden ancestors may not have been sent, and reporting those that the last round has examined.
+	// reportedRuns has the run IDs of the inputs for which they have been sent.
+	unreported, reporting keyQueue
+	reportedRuns          *simplelru.LRU[string, struct{}]
 	plan
 
 	environment Environment
@@ -193,6 +199,10 @@ type retry struct {
 func New(config Config, state *model.State) *Scheduler {
 	s := &Scheduler{config: config.WithDefaults(), state: state, retries: make(map[model.Key]retry), decided: make(map[model.Key]bool)}
 	s.rebuildTimers, s.backlogs = make(map[string]*rebuildTimer), make(map[string]*backlog)
+	s.reportedRuns, _ = simplelru.NewLRU[string, struct{}](maxReportedRuns, nil) // Only a size below 1 is an error.
+	for _, run := range model.SortByCreation(state.Runs) {
+		s.queueAncestorReport(run.Partition)
+	}
 	s.resetPlan(0)
 	state.SetObserver(s.markDirty)
 	return s
@@ -272,7 +282,8 @@ func (s *Scheduler) planRound() {
 		return
 	}
 	s.planBackfills(isPollDue)
-	s.resumeLineageChecks()
+	s.planAncestorReports()
+	s.resumeLineageChecks(isPollDue)
 	s.planStaleInstances(isPollDue)
 	s.evaluateChanges()
 	s.planRuns()

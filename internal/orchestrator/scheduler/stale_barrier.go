@@ -56,7 +56,7 @@ func (s *Scheduler) visitStaleInstances(names []string, visit func(name string, 
 	if len(s.state.Stale) == 0 {
 		return nil
 	}
-	isVisited := make(map[string]bool)
+	isVisited, runIDs := make(map[string]bool), make(map[string]string)
 	for ; len(names) > 0; names = names[1:] {
 		name, stale := names[0], s.state.Stale[names[0]]
 		isWithinLimit := len(isVisited) < maxRoundLineageReads
@@ -65,12 +65,16 @@ func (s *Scheduler) visitStaleInstances(names []string, visit func(name string, 
 		}
 		isVisited[name] = true
 		head, err := s.environment.Reader.ReadPartition(name)
+		if model.IsNotExported(err) && runIDs[name] != "" {
+			head.Inputs, err = s.environment.Reader.ReadHiddenAncestors(s.state.Realm, runIDs[name])
+		}
 		if err != nil && !model.IsUnreadable(err) {
 			return err
 		}
 		s.budget -= readCost + len(head.Inputs)
 		for index := 0; isWithinLimit && index < len(head.Inputs); index++ {
-			names = append(names, head.Inputs[index].Partition)
+			input := head.Inputs[index]
+			names, runIDs[input.Partition] = append(names, input.Partition), input.RunID
 		}
 		if stale == nil || !head.IsInstance(stale.RunID) {
 			continue

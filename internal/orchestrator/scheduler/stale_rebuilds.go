@@ -153,7 +153,7 @@ func (s *Scheduler) rebuildStaleInstances() error {
 		}
 	}
 	if len(paths) > 0 {
-		decision.CreateTaint(model.GeneratedIDPrefix+"stale:"+s.generateID(), model.TaintCreated{Partition: s.state.Realm + "/" + formatList(paths), Reason: reason})
+		decision.CreateTaint(model.StaleTaintIDPrefix+s.generateID(), model.TaintCreated{Partition: s.state.Realm + "/" + formatList(paths), Reason: reason})
 	}
 	s.hasDueRebuilds = s.addUnlessEmpty(decision)
 	return nil

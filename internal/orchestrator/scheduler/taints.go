@@ -130,7 +130,7 @@ func (t *taintStep) visitConsumers(instance api.Instance) error {
 func (t *taintStep) taintInstance(instance api.Instance) error {
 	t.readCount++
 	stream := model.PartitionStream(instance.Partition)
-	message := model.FormatMessage("taint %s: %s", t.taint.ID, cmp.Or(t.taint.Reason, "no reason given"))
+	message := model.FormatTaintMessage(t.taint.ID, cmp.Or(t.taint.Reason, "no reason given"))
 	head, err := t.reader.ReadPartition(instance.Partition)
 	isHandled := !head.IsInstance(head.RunID) && (head.Message == message || t.isRebuilding(instance.Partition))
 	// A consumer whose tick is not due stays tainted when its input is rebuilt.

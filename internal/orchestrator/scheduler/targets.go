@@ -271,6 +271,9 @@ func (s *Scheduler) scheduleRun(name string, ready *candidate, worker *model.Wor
 	batch.Require(model.KindWorker.Stream(s.state.Realm, worker.Name), worker.Version)
 	batch.Require(s.state.NameCancelStream(), s.state.CancelVersion)
 	s.requestOmittedInputs(batch, run)
+	if len(run.Inputs) > 0 {
+		s.queueAncestorReport(name)
+	}
 	capacity.Reserve(run)
 	s.leases.probeTimes[worker.Name] = s.environment.Monotonic + probeInterval
 }

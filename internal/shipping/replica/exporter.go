@@ -92,6 +92,11 @@ func (e *Exporter) ArePartitionsExported(realm string, partitions []string) (boo
 	return e.config.ArePartitionsExported(e.openOwnLog(e.loadView()), realm, partitions)
 }
 
+// HidesLineage is export.Config.HidesLineage for the own log.
+func (e *Exporter) HidesLineage(realms []string, partition string) (bool, error) {
+	return e.config.HidesLineage(e.openOwnLog(e.loadView()), realms, partition)
+}
+
 // RestrictSource limits source to what its origin exports to the realm remote. The parameter
 // relayed is nil for the own log. The function propose must not block, and may lose its append.
 func (e *Exporter) RestrictSource(source *transfer.Source, relayed *Mirror, remote string, propose func(api.StreamAppend)) error {
