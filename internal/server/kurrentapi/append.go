@@ -47,7 +47,7 @@ func (s streamsServer) Append(call streams.Streams_AppendServer) error {
 // redirectDiskFull turns the disk_full of a follower for a stream of its realm into unavailable, after
 // which clients select a node again. A full leader hands its role over, unless no majority has space and no node would help.
 func (s streamsServer) redirectDiskFull(ctx context.Context, stream string, err error) error {
-	if realm, _ := api.SplitStream(stream); api.CodeOf(err) != api.CodeDiskFull || realm != string(s.names) {
+	if api.CodeOf(err) != api.CodeDiskFull || !s.names.isLocal(stream) {
 		return err
 	}
 	if node, statusErr := s.backend.BriefStatus(ctx); statusErr != nil || node.State == api.StateLeader {

@@ -203,7 +203,7 @@ func (b *batchCall) startAppend(current *batchedAppend) error {
 // that stream has ended, because forwarded appends can overtake each other. It does not block.
 func (b *batchCall) submitInOrder(ctx context.Context, request api.StreamAppend, memoryBytes int, done event.OutcomeHandler) {
 	requests := []event.AppendRequest{{Appends: []api.StreamAppend{request}, Caller: ctx}}
-	if realm, _ := api.SplitStream(request.Stream); realm == string(b.names) {
+	if b.names.isLocal(request.Stream) {
 		b.backend.AppendAsync(ctx, requests, done)
 		return
 	}

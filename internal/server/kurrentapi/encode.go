@@ -3,6 +3,7 @@ package kurrentapi
 import (
 	"encoding/binary"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/google/uuid"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -101,7 +102,8 @@ func (e *eventEncoder) appendHeader(buffer []byte, event *api.Event, name string
 	buffer = appendNumber(buffer, recordRevisionField, uint64(event.Version))
 	buffer = appendNumber(appendNumber(buffer, recordPrepareField, e.base.toPosition(event.Cursor)), recordCommitField, e.base.toPosition(event.Cursor))
 	contentType := jsonContentType
-	if event.Binary {
+	// Clients decode JSON as text, which replaces invalid bytes. Malformed JSON keeps its type, as in KurrentDB.
+	if event.Binary || !utf8.Valid(event.Data) {
 		contentType = binaryContentType
 	}
 	buffer = appendSystemMetadata(appendSystemMetadata(buffer, typeKey, formatType(event)), contentTypeKey, contentType)

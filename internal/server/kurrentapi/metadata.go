@@ -42,7 +42,8 @@ func validateMetadata(data []byte) error {
 }
 
 // findFirstVisible returns the lowest version of the stream of request that its metadata does not hide.
-// In a read from either end it sets request.Stale once it has contacted a majority, so metadata adds no round trip.
+// In a read of a local stream from either end it sets request.Stale once it has contacted a majority, so metadata adds no round trip.
+// A mirror is never read stale, because that of a node with a full disk stays behind.
 func (r *readCall) findFirstVisible(request *api.ReadStreamRequest) (api.Version, error) {
 	metadataStream := request.Stream + api.MetadataStreamSuffix
 	if err := api.ValidateStream(request.Stream); err != nil || isSystemStream(request.Stream) || len(metadataStream) > api.MaxStreamBytes {
@@ -53,7 +54,7 @@ func (r *readCall) findFirstVisible(request *api.ReadStreamRequest) (api.Version
 		return 0, err
 	}
 	// Only a linearizable read checks a start revision against a restore.
-	request.Stale = !r.isSubscription && request.ResolveFrom() == 0
+	request.Stale = !r.isSubscription && request.ResolveFrom() == 0 && r.names.isLocal(request.Stream)
 	if len(page.Events) == 0 {
 		return 0, nil
 	}
@@ -66,7 +67,7 @@ func (r *readCall) findFirstVisible(request *api.ReadStreamRequest) (api.Version
 
 func (r *readCall) applyMetadata(stream string, metadata streamMetadata) (api.Version, error) {
 	first := fromRevision(metadata.TruncateBefore)
-	end, err := r.readStreamEnd(stream, true)
+	end, err := r.readStreamEnd(stream, r.names.isLocal(stream))
 	if err != nil {
 		return 0, err
 	}
@@ -90,7 +91,7 @@ func (r *readCall) findFirstSince(stream string, low, high api.Version, cutoff t
 	first := low
 	for low < high {
 		middle := low + (high-low)/2
-		page, err := r.backend.ReadStream(r.ctx, api.ReadStreamRequest{Stream: stream, From: &middle, Limit: 1, Stale: true, History: api.CurrentHistory})
+		page, err := r.backend.ReadStream(r.ctx, api.ReadStreamRequest{Stream: stream, From: &middle, Limit: 1, Stale: r.names.isLocal(stream), History: api.CurrentHistory})
 		switch {
 		case api.CodeOf(err) == api.CodeEventsDeleted:
 			low = middle + 1

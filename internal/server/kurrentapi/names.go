@@ -94,3 +94,9 @@ func toUUID(id string) uuid.UUID {
 
 // toTicks returns instant in units of 100 ns since 1970.
 func toTicks(instant time.Time) int64 { return instant.UnixMicro() * 10 }
+
+// isLocal reports whether stream belongs to the connected realm.
+func (n namespace) isLocal(stream string) bool {
+	realm, _ := api.SplitStream(stream)
+	return realm == string(n)
+}

@@ -83,10 +83,10 @@ func (r *readCall) subscribeToStream(request api.ReadStreamRequest, firstVisible
 	if err != nil {
 		return err
 	}
-	switch realm, _ := api.SplitStream(request.Stream); {
+	switch {
 	case r.options.GetStream().GetEnd() != nil:
 		request.From, request.History = new(end.LastVersion+1), end.History
-	case isResumed && request.ResolveFrom() > end.LastVersion && realm == string(r.names):
+	case isResumed && request.ResolveFrom() > end.LastVersion && r.names.isLocal(request.Stream):
 		return api.Errorf(api.CodeFailedPrecondition, "stream %q has no revision %d: the realm may have been restored or founded again; subscribe again from the start", request.Stream, request.ResolveFrom())
 	case isResumed:
 		request.From = new(request.ResolveFrom() + 1)
