@@ -1,6 +1,7 @@
 package shipping
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -42,12 +43,12 @@ func (c *copySearch) runLink(carried *link.Link) {
 	slog.Debug("link of a restore closed", "remote_realm", carried.ID.Realm, "cause", err)
 }
 
-// findLink returns an open link to a node that has advertised found, or nil.
-func (c *copySearch) findLink(found api.LogCopy) *link.Link {
+// findLink returns an open link of source to a node that has advertised position end, or nil.
+func (c *copySearch) findLink(source *advertisedCopy, end api.Position) *link.Link {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, carried := range slices.Backward(c.answers[found.Realm].links) {
-		if !carried.IsRetired() && findAdvertisedEnd(carried.Advertisement()) >= found.Position {
+	for _, carried := range slices.Backward(source.links) {
+		if !carried.IsRetired() && findAdvertisedEnd(carried.Advertisement()) >= end {
 			return carried
 		}
 	}
@@ -64,12 +65,21 @@ func (c *copySearch) HandleChange(carried *link.Link) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	answer := c.answers[carried.ID.Realm]
-	others := slices.DeleteFunc(answer.links, func(other *link.Link) bool { return other == carried || other.IsRetired() })
-	answer.links, answer.hasQuorum = append(others, carried), answer.hasQuorum || advertisement.HasQuorum
-	if end := findAdvertisedEnd(advertisement); end >= answer.end {
-		answer.end, answer.isFiltered = end, advertisement.IsMirrorFiltered
+	if advertisement.HasQuorum {
+		answer.majority = cmp.Or(answer.majority, new(advertisedCopy))
+		answer.majority.addAdvertisement(carried, advertisement)
+	} else {
+		answer.minority = cmp.Or(answer.minority, new(advertisedCopy))
+		answer.minority.addAdvertisement(carried, advertisement)
 	}
 	c.answers[carried.ID.Realm] = answer
+}
+
+func (a *advertisedCopy) addAdvertisement(carried *link.Link, advertisement *plan.Advertisement) {
+	a.links = append(slices.DeleteFunc(a.links, func(other *link.Link) bool { return other == carried || other.IsRetired() }), carried)
+	if end := findAdvertisedEnd(advertisement); end >= a.end {
+		a.end, a.isFiltered = end, advertisement.IsMirrorFiltered
+	}
 }
 
 func (*copySearch) Advertise(*link.Link) plan.Advertisement { return plan.Advertisement{} }

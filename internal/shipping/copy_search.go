@@ -43,13 +43,17 @@ type copySearch struct {
 
 // copyAnswer is what the nodes of one realm have advertised.
 type copyAnswer struct {
+	// majority is nil while only nodes without one have answered. Those may have less, or a history that a resolved fork has replaced.
+	majority, minority *advertisedCopy
+}
+
+// advertisedCopy is what the nodes with a majority, or those without one, have advertised.
+type advertisedCopy struct {
 	// links have received an advertisement. The last one has the newest.
 	links []*link.Link
 	// end is the highest of all advertisements, and isFiltered describes that copy.
 	end        api.Position
 	isFiltered bool
-	// hasQuorum is false while only nodes without a majority have answered. The others may have more.
-	hasQuorum bool
 }
 
 // findAdvertisedEnd allows for format version 1, which has no MirrorEnd and confirms events to any history.
@@ -74,18 +78,23 @@ func (s *Shipper) SearchCopies(ctx context.Context, request store.CopySearch) ([
 	search.waitForAnswers()
 	// This list comes first, so that an answer that arrives during a transfer is not taken for one in copies.
 	unanswered := search.listUnanswered()
-	copies, end := search.listCopies(), request.Mark.Position
+	copies, sources := search.listCopies()
+	end := request.Mark.Position
 	for index := range copies {
 		switch found := &copies[index]; {
 		case found.Position <= end:
 			found.State = api.CopyNotLonger
 		case found.State != api.CopyFiltered:
-			found.State, found.Detail = classifyCopyError(search.useCopy(*found))
+			found.State, found.Detail = classifyCopyError(search.useCopy(found.Position, sources[found.Realm]))
 			if found.State != api.CopyConflicting {
 				end = found.Position
 			}
 		}
 	}
+	for index := range copies {
+		end = search.useMinorityCopy(&copies[index], sources[copies[index].Realm], end)
+	}
+	sortCopies(copies)
 	for _, realm := range unanswered {
 		copies = slices.DeleteFunc(copies, func(found api.LogCopy) bool { return found.Realm == realm && found.State == api.CopyNotLonger })
 		copies = append(copies, api.LogCopy{Realm: realm, State: api.CopyNoAnswer})
@@ -113,24 +122,52 @@ func (c *copySearch) listUnanswered() []string {
 	defer c.mutex.Unlock()
 	realms = slices.AppendSeq(realms, maps.Keys(c.answers))
 	slices.Sort(realms)
-	return slices.DeleteFunc(slices.Compact(realms), func(realm string) bool { return c.answers[realm].hasQuorum || c.isIgnored(realm) })
+	return slices.DeleteFunc(slices.Compact(realms), func(realm string) bool { return c.answers[realm].majority != nil || c.isIgnored(realm) })
 }
 
-// listCopies returns the advertised copies, longest first. Only a filtered one has a state.
-func (c *copySearch) listCopies() (copies []api.LogCopy) {
+// listCopies returns the advertised copies, longest first, and the source of each by realm. Only a filtered one has a state.
+func (c *copySearch) listCopies() (copies []api.LogCopy, sources map[string]*advertisedCopy) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	sources = map[string]*advertisedCopy{}
 	for realm, answer := range c.answers {
-		found := api.LogCopy{Realm: realm, Position: answer.end}
-		if answer.isFiltered {
+		sources[realm] = cmp.Or(answer.majority, answer.minority)
+		found := api.LogCopy{Realm: realm, Position: sources[realm].end}
+		if sources[realm].isFiltered {
 			found.State = api.CopyFiltered
 		}
 		copies = append(copies, found)
 	}
+	sortCopies(copies)
+	return copies, sources
+}
+
+// useMinorityCopy replaces found, which describes source, if nodes without a majority continue Sink beyond position end.
+// The node that answered for the majority may lag. It returns the new end.
+func (c *copySearch) useMinorityCopy(found *api.LogCopy, source *advertisedCopy, end api.Position) api.Position {
+	c.mutex.Lock()
+	minority := c.answers[found.Realm].minority
+	var position api.Position
+	if minority != nil && minority != source && !minority.isFiltered {
+		position = minority.end
+	}
+	c.mutex.Unlock()
+	// A dry run has not fetched the events that the copy would have to continue.
+	if position <= end || found.State == api.CopyUnavailable || c.Sink == nil && end > c.Mark.Position {
+		return end
+	}
+	state, detail := classifyCopyError(c.useCopy(position, minority))
+	if state == api.CopyConflicting {
+		return end
+	}
+	found.Position, found.State, found.Detail = position, state, detail
+	return position
+}
+
+func sortCopies(copies []api.LogCopy) {
 	slices.SortFunc(copies, func(a, b api.LogCopy) int {
 		return cmp.Or(cmp.Compare(b.Position, a.Position), strings.Compare(a.Realm, b.Realm))
 	})
-	return copies
 }
 
 func classifyCopyError(err error) (state api.CopyState, detail string) {
@@ -143,21 +180,22 @@ func classifyCopyError(err error) (state api.CopyState, detail string) {
 	return api.CopyUsed, ""
 }
 
-// useCopy extends Sink to the end of found, over as many links as that takes. A dry run only fetches
+// useCopy extends Sink to position end, over as many links of source as that takes. A dry run only fetches
 // the first block. After a *transfer.ForkError, Sink is unchanged.
-func (c *copySearch) useCopy(found api.LogCopy) error {
+func (c *copySearch) useCopy(end api.Position, source *advertisedCopy) error {
 	ctx, cancel := context.WithCancelCause(c.ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(copyAnswerTimeout, func() { cancel(fmt.Errorf("no progress for %v", copyAnswerTimeout)) })
 	defer stall.Stop()
 	sink := cmp.Or[transfer.Sink](c.Sink, anchorSink{c.Mark})
+	start := sink.End()
 	options := transfer.FetchOptions{
-		Until: found.Position, VerifyChain: true, MaxWindowBytes: mirroring.MaxWindowBytes,
+		Until: end, VerifyChain: true, MaxWindowBytes: mirroring.MaxWindowBytes,
 		OnProgress: func(_, _ api.Position) { stall.Reset(copyAnswerTimeout) },
 	}
 	for {
 		var carried *link.Link
-		if c.changed.WaitUntil(ctx, func() bool { carried = c.findLink(found); return carried != nil }) != nil {
+		if c.changed.WaitUntil(ctx, func() bool { carried = c.findLink(source, end); return carried != nil }) != nil {
 			return context.Cause(ctx)
 		}
 		stream, err := carried.OpenTransfer()
@@ -167,7 +205,7 @@ func (c *copySearch) useCopy(found api.LogCopy) error {
 		if err == nil || errors.Is(err, errAnchorMatches) {
 			return nil
 		}
-		if _, isFork := errors.AsType[*transfer.ForkError](err); isFork && sink.End() > c.Mark.Position {
+		if _, isFork := errors.AsType[*transfer.ForkError](err); isFork && sink.End() > start {
 			return fmt.Errorf("the copy was replaced after position %d", sink.End())
 		}
 		// A transfer notices a failed link before the link is retired.

@@ -206,3 +206,31 @@ func TestRestoreDoesNotTakeANodeWithoutAMajorityForItsRealm(t *testing.T) {
 	local.WaitForReady("site-01-1", "site-01-2")
 	require.GreaterOrEqual(t, local.runRestore("hq", path, "--yes").ParentPosition, end)
 }
+
+func TestRestorePrefersTheMajorityToAnIsolatedNodeWithAReplacedHistory(t *testing.T) {
+	t.Parallel()
+	local, path := startBackedUpHeadquarters(t, harness.Options{Shape: harness.Shape{Sites: 2, Nodes: 3, HQNodes: 1}, ProxyPeers: true})
+	// Each search waits for this site, and so hears both sides of the other one.
+	local.Stop("site-02-1", "site-02-2", "site-02-3")
+	local.appendEvents("hq", 500)
+	local.WaitForMirror("site-01", "hq")
+	local.PartitionPeers("site-01", "site-01-3")
+	local.WaitForStatus("site-01-3", func(status api.Status) bool {
+		return !slices.ContainsFunc(status.Members, func(member api.Member) bool { return member.Serving })
+	})
+	local.replaceAllDisks("hq")
+	local.runRestore("hq", path, "--yes", "--ignore-copies", "*")
+	local.WaitForStatus("site-01-1", reportsFork)
+	local.requireSuccess("site-01", "fork", "resolve", "hq", "--yes")
+	local.appendEvents("hq", 20)
+	expected := formatEventLines(local.replay("hq-1", "hq"))
+	for _, name := range []string{"site-01-1", "site-01-2"} {
+		local.WaitForStatus(name, func(status api.Status) bool {
+			return !reportsFork(status) && len(status.Mirrors) > 0 && int(status.Mirrors[0].Position) >= len(expected)
+		})
+	}
+
+	local.replaceAllDisks("hq")
+	local.runRestore("hq", path, "--yes")
+	require.Equal(t, expected, formatEventLines(local.replay("hq-1", "hq"))[:len(expected)])
+}
