@@ -8,7 +8,7 @@
 
 **Fix.** The listing returns the intact histories and names the damaged ones. A restore ignores those if `--history` names another, or if its backup has replaced them.
 Otherwise it fails and lists the choices, because the damaged history may have later events. For the same reason nothing falls back to an earlier manifest by itself.
-A new leader also refuses to continue a damaged manifest, with an `archive_error` that names it; a running one [writes the next](bug-new-archive-cleanup.md).
+A running leader [writes the next](bug-new-archive-cleanup.md), and so does [a new one](bug-damaged-manifest-stops-uploads.md).
 
 **Verification.**
 

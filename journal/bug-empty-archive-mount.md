@@ -14,7 +14,9 @@ neither a manifest nor a catalog of it. An empty store cannot tell a lost archiv
 The check was first skipped for a restored history, which could so upload into the mount point, and a restore from a file saw no later restore point there.
 Both now look for a manifest of the history that the backup records as archived.
 
-**Tests.** `TestNothingIsArchivedToAStoreThatLacksTheArchive`, `TestRestoredHeadquartersRefusesAnEmptyMountPoint`.
+**Tests.** `TestNothingIsArchivedToAStoreThatLacksTheArchive`, `TestRestoredHeadquartersRefusesAnEmptyMountPoint`, `TestHeadquartersFromItsOwnLogUploadsNothingToAnEmptyMountPoint`.
 
 **Cost.** Uploads to a replaced bucket need that object, also after a restore. A realm's very first upload cannot detect a missing mount.
 A backup of only the own log, or a salvage without Raft state, does not record whether the realm was archived. A tester restored both against an empty mount point, so those need that object too.
+With `--ignore-copies '*'` such a restore skips that check, and its first upload still went to the mount point. The writer of such a history now needs a restore point of the realm in the store, or that object.
+So does a realm that was restored this way and gets its first archive later. A check at the restore was rejected: it would block the one option that works without the archive, and miss a mount that is absent only on the later leader.

@@ -10,44 +10,67 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
-// directory is the absolute path of a store in a filesystem with hard links. It must exist.
-type directory string
+// directory is a store in a filesystem with hard links.
+type directory struct {
+	// path is absolute, and must exist.
+	path string
+
+	mutex sync.Mutex
+	// root is what the last request found at path.
+	root             fs.FileInfo
+	mountChangeCount uint64
+}
 
 // CreateDirectory creates the directory that location names. It ignores any other location.
 func CreateDirectory(location string) error {
 	store, _ := Open(location)
-	if path, isDirectory := store.(directory); isDirectory {
-		return new(vfs.OS).MkdirAll(string(path))
+	if opened, isDirectory := store.(*directory); isDirectory {
+		return new(vfs.OS).MkdirAll(opened.path)
 	}
 	return nil
 }
 
-func (d directory) resolveKey(ctx context.Context, key string) (string, error) {
-	return filepath.Join(string(d), key), cmp.Or(validateKey(key), d.checkRoot(ctx))
+func (d *directory) resolveKey(ctx context.Context, key string) (string, error) {
+	return filepath.Join(d.path, key), cmp.Or(validateKey(key), d.checkRoot(ctx))
 }
 
 // checkRoot never returns fs.ErrNotExist, which would mean that an object is missing.
-func (d directory) checkRoot(ctx context.Context) error {
-	if _, err := os.Stat(string(d)); err != nil {
+func (d *directory) checkRoot(ctx context.Context) error {
+	root, err := os.Stat(d.path)
+	if err != nil {
 		return errors.New(err.Error() + "; create or mount that directory")
 	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.root != nil && !os.SameFile(d.root, root) {
+		d.mountChangeCount++
+	}
+	d.root = root
 	return ctx.Err()
 }
 
+// CountMountChanges implements MountObserver.
+func (d *directory) CountMountChanges() uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.mountChangeCount
+}
+
 // Create uses a link, which unlike a rename fails if the path exists.
-func (d directory) Create(ctx context.Context, key string, data []byte) error {
+func (d *directory) Create(ctx context.Context, key string, data []byte) error {
 	return d.writeFile(ctx, key, data, os.Link)
 }
 
-func (d directory) Replace(ctx context.Context, key string, data []byte) error {
+func (d *directory) Replace(ctx context.Context, key string, data []byte) error {
 	return d.writeFile(ctx, key, data, os.Rename)
 }
 
-func (d directory) writeFile(ctx context.Context, key string, data []byte, publish func(temporaryPath, path string) error) error {
+func (d *directory) writeFile(ctx context.Context, key string, data []byte, publish func(temporaryPath, path string) error) error {
 	path, err := d.resolveKey(ctx, key)
 	if err != nil {
 		return err
@@ -70,7 +93,7 @@ func (d directory) writeFile(ctx context.Context, key string, data []byte, publi
 	return cmp.Or(system.SyncDir(parent), publishErr)
 }
 
-func (d directory) Read(ctx context.Context, key string) ([]byte, error) {
+func (d *directory) Read(ctx context.Context, key string) ([]byte, error) {
 	path, err := d.resolveKey(ctx, key)
 	if err != nil {
 		return nil, err
@@ -78,7 +101,7 @@ func (d directory) Read(ctx context.Context, key string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
-func (d directory) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
+func (d *directory) ReadRange(ctx context.Context, key string, buffer []byte, offset int64) error {
 	path, err := d.resolveKey(ctx, key)
 	if err != nil {
 		return err
@@ -91,7 +114,7 @@ func (d directory) ReadRange(ctx context.Context, key string, buffer []byte, off
 	return errors.Join(err, file.Close())
 }
 
-func (d directory) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
+func (d *directory) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		if err := d.checkRoot(ctx); err != nil {
 			yield(Object{}, err)
@@ -109,8 +132,8 @@ func formatKeyElement(entry fs.DirEntry) string {
 	return entry.Name()
 }
 
-func (d directory) listBelow(parent, prefix, after string, yield func(Object, error) bool) (continues bool) {
-	entries, err := os.ReadDir(filepath.Join(string(d), parent))
+func (d *directory) listBelow(parent, prefix, after string, yield func(Object, error) bool) (continues bool) {
+	entries, err := os.ReadDir(filepath.Join(d.path, parent))
 	if err != nil {
 		yield(Object{}, err)
 		return false
@@ -142,7 +165,7 @@ func (d directory) listBelow(parent, prefix, after string, yield func(Object, er
 	return true
 }
 
-func (d directory) Delete(ctx context.Context, key string) error {
+func (d *directory) Delete(ctx context.Context, key string) error {
 	path, err := d.resolveKey(ctx, key)
 	if err != nil {
 		return err

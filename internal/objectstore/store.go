@@ -31,6 +31,12 @@ type Store interface {
 	Delete(ctx context.Context, key string) error
 }
 
+// MountObserver is a Store whose requests can reach different filesystems.
+type MountObserver interface {
+	// CountMountChanges returns how often a request has found another directory at the store's path than the previous request.
+	CountMountChanges() uint64
+}
+
 // Object is an entry of a listing.
 type Object struct {
 	Key   string
@@ -47,7 +53,7 @@ func Open(location string) (Store, error) {
 	case parsed.Scheme == "s3" && parsed.Host != "":
 		return openBucket(parsed.Host, strings.Trim(parsed.Path, "/"))
 	case parsed.Scheme == "file" && parsed.Host == "" && filepath.IsAbs(parsed.Path):
-		return directory(filepath.Clean(parsed.Path)), nil
+		return &directory{path: filepath.Clean(parsed.Path)}, nil
 	}
 	// The text is not repeated, because it may contain a password.
 	return nil, fmt.Errorf("the URL must be s3://BUCKET/PREFIX or file:///DIRECTORY, without credentials or a query: %w", fs.ErrInvalid)

@@ -65,6 +65,27 @@ func TestRestoredHeadquartersRefusesAnEmptyMountPoint(t *testing.T) {
 	local.waitUntilArchived()
 }
 
+func TestHeadquartersFromItsOwnLogUploadsNothingToAnEmptyMountPoint(t *testing.T) {
+	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
+	local.waitUntilArchived()
+	path := filepath.Join(t.TempDir(), "hq.backup")
+	local.requireSuccess("hq", "backup", "--realm", "hq", path)
+	local.Stop("hq-1")
+	remount := local.unmountArchive()
+	local.replaceAllDisks("hq")
+	local.runRestore("hq", path, "--yes", "--ignore-copies", "*")
+	status := local.WaitForStatus("hq-1", func(status api.Status) bool {
+		return status.Storage.ArchiveError != "" || findStoredLog(status, "hq").ArchivedPosition > 0
+	})
+	require.Contains(t, status.Storage.ArchiveError, "mount its filesystem")
+
+	local.Stop("hq-1")
+	remount()
+	local.Restart("hq-1")
+	local.appendEvents(placedSite, 1)
+	local.waitUntilArchived()
+}
+
 func TestNewArchiveContinuesAfterTheEventsThatWereLostWithThePreviousOne(t *testing.T) {
 	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
 	local.deleteCurrentEvents("hq")

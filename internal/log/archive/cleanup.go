@@ -53,7 +53,7 @@ func (w *Writer) hasManifest(ctx context.Context, expected manifest) (bool, erro
 	if isLost(err) {
 		return false, nil
 	}
-	return err == nil && slices.Equal(keepLast(stored.epochs, 1), keepLast(expected.epochs, 1)), err
+	return err == nil && stored.hasSameWriter(expected), err
 }
 
 // deleteReplacedObjects deletes the manifests before cleanupManifest, and the temporary objects that only those refer to.

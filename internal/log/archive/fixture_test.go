@@ -28,6 +28,8 @@ type fixture struct {
 	history      api.HistoryID
 	inherited    Catalog
 	segmentBytes int64
+	// archivedHistory is Snapshot.ArchivedHistory.
+	archivedHistory api.HistoryID
 }
 
 func newFixture(t testing.TB, events []api.Event) *fixture {
@@ -58,8 +60,9 @@ func (f *fixture) tryArchive(writer *Writer, end api.Position) error {
 	mark, err := f.log.MarkAt(end)
 	require.NoError(f.t, err)
 	_, err = writer.Archive(f.t.Context(), Snapshot{
-		Sources:     []Source{{Name: "site.0", Events: f.log.EventLog(), End: mark, IsIndexed: true, Inherited: f.inherited}},
-		EncodeState: func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false },
+		Sources:         []Source{{Name: "site.0", Events: f.log.EventLog(), End: mark, IsIndexed: true, Inherited: f.inherited}},
+		ArchivedHistory: f.archivedHistory,
+		EncodeState:     func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false },
 	})
 	return err
 }

@@ -8,8 +8,9 @@ import (
 	"log/slog"
 	"math"
 
-	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/objectstore"
 )
 
 // newArchiveKey is the object with which an operator lets a realm upload its logs again, to a store that has lost them.
@@ -22,6 +23,8 @@ const lostCatalogLevel = math.MaxUint8 - 1
 var ErrMissing = errors.New("the store lacks what this realm has archived; mount its filesystem or correct archive.url. " +
 	"If the archive is lost for good, create an empty object named " + newArchiveKey + " at that URL")
 
+var errRemounted = errors.New("the filesystem of the store was mounted or unmounted during an upload")
+
 // IsNewArchive reports whether an operator has declared the earlier content of the store lost.
 func (r *Reader) IsNewArchive(ctx context.Context) (bool, error) {
 	_, err := r.store.read(ctx, newArchiveKey, 0)
@@ -31,29 +34,82 @@ func (r *Reader) IsNewArchive(ctx context.Context) (bool, error) {
 	return err == nil, err
 }
 
-// checkStore returns ErrMissing if the store has nothing of archivedHistory and is no new archive. The parameter next has the inherited catalogs.
-func (w *Writer) checkStore(ctx context.Context, next *manifest, archivedHistory api.HistoryID, lacksCatalog bool) (isNewArchive bool, _ error) {
-	isEmpty := archivedHistory != 0 && next.sequence == 0 && len(next.logs) == 0
-	if isEmpty && archivedHistory != w.config.History {
-		key, err := w.config.Reader.findLatestManifest(ctx, formatDirectory(w.config.Realm, archivedHistory))
-		if err != nil {
-			return false, err
-		}
-		isEmpty = key == ""
+// checkStore returns ErrMissing if the store lacks what the realm has archived and is no new archive. The parameter next has
+// the inherited catalogs. In a new archive, it loses its logs if the store has none of their objects.
+func (w *Writer) checkStore(ctx context.Context, next *manifest, snapshot Snapshot, lacksCatalog bool) (isNewArchive bool, _ error) {
+	isEmpty, err := w.isStoreEmpty(ctx, *next, snapshot)
+	if err != nil || !isEmpty && !lacksCatalog {
+		return false, err
 	}
-	if !isEmpty && !lacksCatalog {
-		return false, nil
-	}
-	isNewArchive, err := w.config.Reader.IsNewArchive(ctx)
-	if err == nil && isEmpty && !isNewArchive {
+	isNewArchive, err = w.config.Reader.IsNewArchive(ctx)
+	if err == nil && !isNewArchive && snapshot.expectsArchive() {
 		err = ErrMissing
+	}
+	if isEmpty {
+		next.logs, next.point = nil, Point{}
 	}
 	return isNewArchive, err
 }
 
-// checkUploadsStored fails unless the store with the committed manifest has the objects of uploads. While a filesystem is
-// unmounted, they are written to its mount point and read back from there, so the manifest must be checked first.
-func (w *Writer) checkUploadsStored(ctx context.Context, uploads []*logUpload) error {
+func (s Snapshot) expectsArchive() bool { return s.ArchivedHistory != 0 || s.IsArchiveUnknown }
+
+// isStoreEmpty reports whether the store has no events of next, nor of a history that snapshot expects there.
+// A manifest alone proves nothing, because a failed commit can leave one in a mount point.
+func (w *Writer) isStoreEmpty(ctx context.Context, next manifest, snapshot Snapshot) (bool, error) {
+	if !snapshot.expectsArchive() || w.replacesDamagedManifest {
+		return false, nil
+	}
+	hasEvents, err := w.hasAnyObject(ctx, next.logs)
+	if hasEvents || err != nil || snapshot.ArchivedHistory == w.config.History {
+		return !hasEvents, err
+	}
+	var earlier manifest
+	if snapshot.IsArchiveUnknown {
+		var points []Point
+		points, err = w.config.Reader.ListPoints(w.config.Realm)
+		for _, point := range points {
+			earlier.logs = append(earlier.logs, point.Logs...)
+		}
+	} else {
+		earlier, err = w.config.Reader.loadManifest(ctx, formatDirectory(w.config.Realm, snapshot.ArchivedHistory))
+	}
+	if _, isDamaged := errors.AsType[*DamagedManifestError](err); isDamaged || errors.Is(err, bincodec.ErrCorrupt) {
+		return false, nil
+	}
+	if err == nil {
+		hasEvents, err = w.hasAnyObject(ctx, earlier.logs)
+	}
+	return !hasEvents, err
+}
+
+// hasAnyObject reports whether the store has a piece or the last catalog page of one of logs.
+func (w *Writer) hasAnyObject(ctx context.Context, logs []Log) (bool, error) {
+	for _, log := range logs {
+		var keys []string
+		if log.Catalog.lastKey != "" {
+			keys = append(keys, log.Catalog.lastKey+pageSuffix, log.Catalog.lastKey)
+		}
+		for _, piece := range log.pieces {
+			keys = append(keys, piece.Key)
+		}
+		for _, key := range keys {
+			if _, err := w.store.readRange(ctx, key, 0, 1); !isLost(err) {
+				return err == nil, describeObjectError(key, err)
+			}
+		}
+	}
+	return false, nil
+}
+
+func (w *Writer) countMountChanges() uint64 {
+	if observer, canChange := w.store.objects.(objectstore.MountObserver); canChange {
+		return observer.CountMountChanges()
+	}
+	return 0
+}
+
+// checkCommittedIsLatest also accepts a damaged manifest with the sequence of committed.
+func (w *Writer) checkCommittedIsLatest(ctx context.Context) error {
 	key, err := w.config.Reader.findLatestManifest(ctx, w.directory)
 	switch {
 	case err != nil:
@@ -62,6 +118,22 @@ func (w *Writer) checkUploadsStored(ctx context.Context, uploads []*logUpload) e
 		return ErrMissing
 	case key != w.formatManifestKey(w.committed.sequence):
 		return ErrFenced
+	}
+	stored, err := w.config.Reader.readManifestObject(ctx, key)
+	switch {
+	case errors.Is(err, bincodec.ErrCorrupt):
+		return nil
+	case err == nil && !stored.hasSameWriter(w.committed):
+		return ErrFenced
+	}
+	return err
+}
+
+// checkUploadsStored fails unless the store with the committed manifest has the objects of uploads. While a filesystem is
+// unmounted, they are written to its mount point and read back from there, so the manifest must be checked first.
+func (w *Writer) checkUploadsStored(ctx context.Context, uploads []*logUpload) error {
+	if err := w.checkCommittedIsLatest(ctx); err != nil {
+		return err
 	}
 	return w.runUploads(ctx, uploads, func(upload *logUpload, ctx context.Context) error {
 		for _, key := range upload.createdKeys {

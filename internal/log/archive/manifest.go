@@ -67,6 +67,10 @@ type manifest struct {
 	point Point
 }
 
+func (m manifest) hasSameWriter(other manifest) bool {
+	return slices.Equal(keepLast(m.epochs, 1), keepLast(other.epochs, 1))
+}
+
 func formatDirectory(realm string, history api.HistoryID) string {
 	return fmt.Sprintf("%s/%s/", realm, history)
 }

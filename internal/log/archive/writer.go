@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +57,8 @@ type Snapshot struct {
 	Sources []Source
 	// ArchivedHistory has written the last Point that the realm has recorded. It is an earlier one after a restore, and 0 without a Point.
 	ArchivedHistory api.HistoryID
+	// IsArchiveUnknown means that there is no ArchivedHistory because the realm was restored from a backup that records none.
+	IsArchiveUnknown bool
 	// Age is recorded in new segments.
 	Age time.Duration
 	// EncodeState returns Point.State. The parameter logs is parallel to Sources.
@@ -76,8 +81,13 @@ type Writer struct {
 	hasEpoch  bool
 	// isManifestLost means that Clean has found committed missing or damaged, so an unchanged Snapshot is written again.
 	isManifestLost bool
+	// replacesDamagedManifest means that the stored manifest with the sequence of committed is damaged, and that committed
+	// has an earlier Point. No restore may take that for the latest, so the epoch's first commit has a whole Snapshot.
+	replacesDamagedManifest bool
 	// isNewArchive means that the store lacks earlier uploads, and has newArchiveKey.
 	isNewArchive bool
+	// mountChangeCount is countMountChanges before the requests on which the next commit depends.
+	mountChangeCount uint64
 	// scans has the progress of the search for the end of each log's next segment.
 	scans map[string]*segmentScan
 	// cleanupManifest was committed at the previous call of Clean.
@@ -109,13 +119,17 @@ func (w *Writer) startEpoch(ctx context.Context, snapshot Snapshot) error {
 	if err := w.store.checkConditionalWrites(ctx, w.directory+temporaryDirectory+formatSequence(0)+".probe"); err != nil {
 		return err
 	}
+	w.mountChangeCount = w.countMountChanges()
 	next, err := w.config.Reader.loadManifest(ctx, w.directory)
+	if w.replacesDamagedManifest = errors.Is(err, bincodec.ErrCorrupt); w.replacesDamagedManifest {
+		next, err = w.loadIntactPredecessor(ctx, err)
+	}
 	if err != nil {
 		return err
 	}
 	lacksCatalog, err := w.inheritCatalogs(ctx, &next, snapshot.Sources)
 	if err == nil {
-		w.isNewArchive, err = w.checkStore(ctx, &next, snapshot.ArchivedHistory, lacksCatalog)
+		w.isNewArchive, err = w.checkStore(ctx, &next, snapshot, lacksCatalog)
 	}
 	for _, log := range next.logs {
 		if err == nil {
@@ -127,7 +141,33 @@ func (w *Writer) startEpoch(ctx context.Context, snapshot Snapshot) error {
 	}
 	next.epochs = append(keepLast(next.epochs, maxEpochCount), epoch{firstSequence: next.sequence + 1, writerID: rand.Text()[:12]})
 	w.scans = map[string]*segmentScan{}
+	if w.replacesDamagedManifest {
+		w.committed, w.isManifestLost = next, true
+		return nil
+	}
 	return w.commitManifest(ctx, next)
+}
+
+// loadIntactPredecessor returns the last intact manifest, if any, with the sequence of the latest one, for which damageErr was returned.
+func (w *Writer) loadIntactPredecessor(ctx context.Context, damageErr error) (intact manifest, _ error) {
+	keys, err := w.store.listKeys(ctx, w.directory+manifestsDirectory, "", unlimitedKeys)
+	if err != nil || len(keys) == 0 {
+		return manifest{}, cmp.Or(err, damageErr)
+	}
+	sequence, err := strconv.ParseUint(path.Base(keys[len(keys)-1]), 10, 64)
+	if err != nil {
+		return manifest{}, damageErr
+	}
+	for _, key := range slices.Backward(keys) {
+		if intact, err = w.config.Reader.readManifestObject(ctx, key); err == nil {
+			break
+		} else if !errors.Is(err, bincodec.ErrCorrupt) {
+			return manifest{}, err
+		}
+	}
+	// The objects that look like orphans of its epochs may be in use.
+	intact.sequence, intact.epochs = sequence, nil
+	return intact, nil
 }
 
 // inheritCatalogs adds to next the catalogs that are ahead of it, after a restore or a loss of manifests.
@@ -172,6 +212,9 @@ func (w *Writer) formatManifestKey(sequence uint64) string {
 
 // commitManifest commits next as the successor of the manifest with its sequence.
 func (w *Writer) commitManifest(ctx context.Context, next manifest) error {
+	if w.countMountChanges() != w.mountChangeCount {
+		return errRemounted
+	}
 	next.sequence++
 	key := w.formatManifestKey(next.sequence)
 	err := w.store.createVerified(ctx, key, next.encode())
@@ -194,13 +237,23 @@ func (w *Writer) commitManifest(ctx context.Context, next manifest) error {
 	case next.sequence > 1 && len(keys) == 1:
 		// The predecessor has vanished, so the objects that next refers to may have too.
 		return errors.Join(ErrMissing, w.store.delete(context.WithoutCancel(ctx), key))
+	case w.countMountChanges() != w.mountChangeCount:
+		return errRemounted
 	}
-	w.committed, w.isManifestLost = next, false
+	w.committed, w.isManifestLost, w.replacesDamagedManifest = next, false, false
 	return nil
 }
 
 // uploadBatch uploads a bounded part of each log and commits it. The last batch adds the pieces and the Point.
 func (w *Writer) uploadBatch(ctx context.Context, snapshot Snapshot) (isComplete bool, _ error) {
+	w.mountChangeCount = w.countMountChanges()
+	isCommitting := false
+	defer func() {
+		if w.replacesDamagedManifest && !isCommitting {
+			// No manifest names this epoch, so Clean would never find its segments.
+			_ = w.deleteObjects(ctx, w.committed.epochs[0].formatPrefix(), "", func(string) bool { return true })
+		}
+	}()
 	uploads := make([]*logUpload, len(snapshot.Sources))
 	for index, source := range snapshot.Sources {
 		upload := &logUpload{Writer: w, source: source, age: snapshot.Age, log: FindLog(w.committed.logs, source.Name), scan: w.scans[source.Name]}
@@ -213,6 +266,9 @@ func (w *Writer) uploadBatch(ctx context.Context, snapshot Snapshot) (isComplete
 	var hasBacklog atomic.Bool
 	err := w.runUploads(ctx, uploads, func(upload *logUpload, ctx context.Context) error {
 		isDone, err := upload.uploadSegments(ctx)
+		for w.replacesDamagedManifest && !isDone && err == nil {
+			isDone, err = upload.uploadSegments(ctx)
+		}
 		hasBacklog.CompareAndSwap(false, !isDone)
 		return err
 	})
@@ -238,6 +294,7 @@ func (w *Writer) uploadBatch(ctx context.Context, snapshot Snapshot) (isComplete
 	if err := w.checkUploadsStored(ctx, uploads); err != nil {
 		return false, err
 	}
+	isCommitting = true
 	return isComplete, w.commitManifest(ctx, next)
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/archive"
 )
 
@@ -23,6 +24,12 @@ func (v *View) UploadToArchive(ctx context.Context, writer *archive.Writer, age 
 	if err != nil {
 		return nil, err
 	}
+	isArchiveUnknown := false
+	if !manifest.WasArchived() {
+		if isArchiveUnknown, err = v.isRestoredFromPartialBackup(); err != nil {
+			return nil, err
+		}
+	}
 	uploaded := uploadedState{age: age, logs: archived, merged: summary}
 	addCatalogs := func(logs []archive.Log) []ArchivedLog {
 		for index := range archived {
@@ -32,7 +39,7 @@ func (v *View) UploadToArchive(ctx context.Context, writer *archive.Writer, age 
 	}
 	logs, err := writer.Archive(ctx, archive.Snapshot{
 		Sources: sources, Age: age, IsStateChanged: v.hasOperatorChanges,
-		ArchivedHistory: v.ArchivedLog(v.machine.realm).Lineage.HistoryID(),
+		ArchivedHistory: v.ArchivedLog(v.machine.realm).Lineage.HistoryID(), IsArchiveUnknown: isArchiveUnknown,
 		EncodeState: func(logs []archive.Log) []byte {
 			addCatalogs(logs)
 			manifest.state.archive.uploadedState = uploaded
@@ -46,6 +53,23 @@ func (v *View) UploadToArchive(ctx context.Context, writer *archive.Writer, age 
 		return nil, nil
 	}
 	return uploaded.append([]byte{commandArchived}), nil
+}
+
+// isRestoredFromPartialBackup reports whether the latest restore has used only the own log or a salvage. Those do not record an archive.
+func (v *View) isRestoredFromPartialBackup() (_ bool, err error) {
+	defer v.startRead().finishRead(&err)
+	restores, err := loadIncarnations(v.machine.own, v.machine.realm, 1, v.state.ownEnd)
+	if len(restores) == 0 {
+		return false, err
+	}
+	position := restores[len(restores)-1].Parent.Position + 1
+	extent, err := readBackupExtent(v.machine.own, v.machine.realm, position)
+	if err != nil || extent.MergedCount > 0 {
+		return false, err
+	}
+	// A full backup of format 1 has no extent either, but its mirrored events precede the restore.
+	cursor, err := v.findMergedIndex(v.newOrder(), v.machine.realm, position)
+	return cursor == api.Cursor(position), err
 }
 
 // hasOperatorChanges reports whether the view has a fence or a retirement that the encoded manifest lacks. Those add no event.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -90,15 +91,27 @@ func (s *server) startArchiver() {
 }
 
 // mountPoint is a store whose content can be replaced.
-type mountPoint struct{ objectstore.Store }
+type mountPoint struct {
+	objectstore.Store
+	// changeCount stays 0 without realm.mountPointObjects, so that those runs depend on the order of the writer's checks alone.
+	changeCount uint64
+}
+
+func (m *mountPoint) CountMountChanges() uint64 { return m.changeCount }
 
 // scheduleUnmount sends a random range of the next requests of mount to an empty store, and returns the function that ends that.
 func (s *server) scheduleUnmount(mount *mountPoint) (remount func()) {
 	mounted, unmounted := s.realm.objects, new(objectstoretest.Memory)
+	if s.realm.mountPointObjects != nil {
+		unmounted = s.realm.mountPointObjects
+	}
 	injectFailure, requestCount := mounted.Intercept, 0
 	firstCount := simulation.DrawItem(s.realm.Scheduler, 1, 2, 3, 4, 6, 8, 12)
 	endCount := firstCount + simulation.DrawItem(s.realm.Scheduler, 1, 2, 3, 4, 8, 100)
 	unmounted.Intercept = func(operation, key string, run func() error) error {
+		if s.realm.mountPointObjects != nil && (requestCount == firstCount || requestCount == endCount) {
+			mount.changeCount++
+		}
 		requestCount++
 		mount.Store = mounted
 		if firstCount <= requestCount && requestCount < endCount {
@@ -158,11 +171,14 @@ func (r *realm) requireCompleteArchive() {
 	}
 }
 
-func runArchivedFaults(t *testing.T, seed uint64, unmountsArchive bool) *fleet {
+func runArchivedFaults(t *testing.T, seed uint64, unmountsArchive bool, addFaults ...func(headquarters *realm)) *fleet {
 	f := newFleet(t, seed)
 	headquarters := f.addPlacedRealms(simulation.DrawItem(f.Scheduler, 3, 3, 5))
 	headquarters.enableArchive()
 	headquarters.unmountsArchive = unmountsArchive
+	for _, addFault := range addFaults {
+		addFault(headquarters)
+	}
 	// Blocks are the unit of deletion.
 	for range 100 {
 		site := simulation.DrawItem(f.Scheduler, f.realms[1:]...)
@@ -179,6 +195,60 @@ func TestArchivedMirrorsSurviveRandomFaults(t *testing.T) {
 
 func TestArchiveSurvivesUnmountsDuringUploads(t *testing.T) {
 	simulation.RunSeeds(t, 3, func(t *testing.T, seed uint64) { runArchivedFaults(t, seed, true) })
+}
+
+func (r *realm) listObjectKeys(substring string) (keys []string) {
+	defer r.suspendStoreFailures()()
+	for object, err := range r.objects.List(context.Background(), "", "") {
+		require.NoError(r.fleet.t, err)
+		if strings.Contains(object.Key, substring) {
+			keys = append(keys, object.Key)
+		}
+	}
+	return keys
+}
+
+func (r *realm) suspendStoreFailures() (resume func()) {
+	injectFailure := r.objects.Intercept
+	r.objects.Intercept = nil
+	return func() { r.objects.Intercept = injectFailure }
+}
+
+func (r *realm) damageLatestManifest() {
+	defer r.suspendStoreFailures()()
+	if keys := r.listObjectKeys("/manifests/"); len(keys) > 0 {
+		require.NoError(r.fleet.t, r.objects.Replace(context.Background(), slices.Max(keys), []byte("damaged")))
+	}
+}
+
+// copyManifestsToMountPoint leaves the current manifests in the mount point, where they precede every later one.
+func (r *realm) copyManifestsToMountPoint() {
+	defer r.suspendStoreFailures()()
+	r.mountPointObjects = new(objectstoretest.Memory)
+	keys := r.listObjectKeys("/manifests/")
+	for _, key := range keys[:max(0, len(keys)-1)] {
+		content, err := r.objects.Read(context.Background(), key)
+		require.NoError(r.fleet.t, errors.Join(err, r.mountPointObjects.Create(context.Background(), key, content)))
+	}
+}
+
+// scheduleRepeatedly runs fault during the shortest phase of node faults.
+func (r *realm) scheduleRepeatedly(fault func()) {
+	for range 20 {
+		r.fleet.After(3*time.Second+r.fleet.DrawDuration(10*time.Second), fault)
+	}
+}
+
+func TestArchiveSurvivesAMountPointWithStrayManifests(t *testing.T) {
+	simulation.RunSeeds(t, 3, func(t *testing.T, seed uint64) {
+		runArchivedFaults(t, seed, true, func(r *realm) { r.scheduleRepeatedly(r.copyManifestsToMountPoint) })
+	})
+}
+
+func TestArchiveContinuesAfterDamagedManifests(t *testing.T) {
+	simulation.RunSeeds(t, 3, func(t *testing.T, seed uint64) {
+		runArchivedFaults(t, seed, false, func(r *realm) { r.scheduleRepeatedly(r.damageLatestManifest) })
+	})
 }
 
 func TestArchivedRunsReachEveryMechanism(t *testing.T) {

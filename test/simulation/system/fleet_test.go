@@ -74,6 +74,8 @@ type realm struct {
 	hasOnlyLeaderUploads bool
 	// unmountsArchive lets the store be empty for a part of some uploads.
 	unmountsArchive bool
+	// mountPointObjects, unless nil, is what such a store has instead.
+	mountPointObjects *objectstoretest.Memory
 	// objects is nil without an archive.
 	objects *objectstoretest.Memory
 	placementState
