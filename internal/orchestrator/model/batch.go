@@ -208,9 +208,12 @@ func (b *Batch) EndRun(id string, run *RunScheduled, expected api.Version, outco
 		state = api.PartitionBuilt
 		record.Inputs = run.ListInputInstances()
 		record.OmittedInputs, record.Message = run.OmittedInputs, run.Warning
+	}
+	// A taint of an input must also find the consumer that has finally failed on its content.
+	if state == api.PartitionBuilt || state == api.PartitionFailed && record.EndsWants && outcome.mayDependOnInputs() {
 		for _, input := range run.Inputs {
 			b.Add(KindConsumer.Stream(b.realm, input.RunID), api.AnyVersion, TypeInstanceConsumed, api.Instance{Partition: run.Partition, RunID: id})
-			if partition.Realm(input.Partition) == b.realm {
+			if state == api.PartitionBuilt && partition.Realm(input.Partition) == b.realm {
 				b.Require(PartitionStream(input.Partition), input.Version)
 			}
 		}

@@ -236,6 +236,12 @@ func (o RunOutcome) ConsumesAttempt() bool {
 	return o.State == api.RunFailed && o.Reason != ReasonMissingInputs && o.Reason != ReasonInputsDeleted && o.Reason != ReasonNotStarted
 }
 
+// mayDependOnInputs reports whether the job itself has failed. A failure to launch does not count: it can
+// cause a taint of lost inputs, and two such consumers would then repeat each other without end.
+func (o RunOutcome) mayDependOnInputs() bool {
+	return o.Reason == ReasonExitStatus || o.Reason == ReasonTimeout || o.Reason == ReasonInvalidResult
+}
+
 // PartitionRecord is the whole state of a partition, so a reader needs only the last one.
 type PartitionRecord struct {
 	RunID   string         `json:"run_id"`

@@ -75,7 +75,8 @@ func (r Reader) FindTaintedRecord(instance api.Instance, head PartitionHead, reb
 	if !record.isWithinLimits() {
 		record = PartitionRecord{}
 	}
-	if instance.RunID != "" && instance.RunID != record.RunID {
+	isFailedRun := head.recordedState == api.PartitionFailed && instance.RunID == head.RunID
+	if instance.RunID != "" && instance.RunID != record.RunID && !isFailedRun {
 		return nil, nil
 	}
 	return &record, nil

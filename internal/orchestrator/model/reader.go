@@ -63,7 +63,7 @@ func (r Reader) VisitEvents(stream string, from api.Version, visit func(api.Even
 }
 
 // VisitConsumers is VisitEvents for the instances of realm that were built from
-// the output of the run runID. They need not be current.
+// the output of the run runID. They need not be current, and their runs may have failed.
 func (r Reader) VisitConsumers(realm, runID string, from api.Version, visit func(api.Instance, api.Version) (bool, error)) error {
 	stream := KindConsumer.Stream(realm, runID)
 	if api.ValidateStream(stream) != nil {
