@@ -40,7 +40,17 @@ The lasting faults `inbound_partition` and `lost_large_messages` failed before o
 The change shifted the timing of `TestAMajorityOfSalvagesHasEveryAcknowledgedAppend`, which then failed. It counted an append only among a node's uncommitted entries, and not in its
 committed log, so it also failed on 17 of 200 seeds without the change. It now counts both on ten seeds, and still requires a seed on which a majority has the append only uncommitted.
 
-## Still open
+## The only route ended at a half-connected node
 
-A tester swapped the ends: a site reaches only one node of headquarters, and that node reaches only the leader. It refuses the link, because it sees an eligible peer. The first release accepted it.
-No fix was attempted yet; the dialing end would have to say that it has tried every address. `TestKnownIssueHalfConnectedNodeAcceptsTheOnlyLinkOfASite` shows it.
+A model tester swapped the ends: a site reached only one node of headquarters, and that node reached only the leader. It refused the link, because it saw an eligible peer. The first release accepted it.
+
+**Fix** (`plan/fallback.go`). A realm dials only while it needs a link, so the accepting node can tell by itself that the others were tried, and no message changes.
+A node that lacks only the reports of a majority, and exchanges reports with an eligible peer, accepts a realm that has dialed it for 4 s. It keeps that link, and asks every 30 s
+for a move to any other node, which every release understands. It cannot see a majority for a watermark, so an eligible node no longer leaves the proposals to it.
+
+Accepting at once was rejected by reasoning: two such nodes that do not see each other would pass the link back and forth without a pause.
+The first version also kept the links from before the fault, and failed `TestLinkLeavesAFollowerThatCannotCommitWhatItReceives`. They close as before, so that every node of the site dials.
+
+**Tests.** `TestSiteLinksToAHalfConnectedNodeUntilItReachesAnother` failed before on real processes. `fallback_test.go` covers the nodes that must still refuse.
+
+**Cost.** The link is down for 4 s plus one rotation through the addresses. While the fault lasts, the site dials all its addresses every 30 s. A watermark can be proposed twice.

@@ -3,9 +3,11 @@ package shipping
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/shipping/link"
+	"github.com/kolvana/realmlog/internal/shipping/plan"
 )
 
 func (l *linkSet) acceptLinks() {
@@ -17,13 +19,25 @@ func (l *linkSet) admitRealm(realm string) error {
 	if search := l.search.Load(); search != nil && !search.isIgnored(realm) {
 		return nil
 	}
-	if l.shipper.view.Load().AcceptsLinks() && !l.shipper.exporter.AwaitsPolicy() && l.shipper.awaitCommittedEvents(context.Background()) == nil {
+	if l.admitDial(realm) && !l.shipper.exporter.AwaitsPolicy() && l.shipper.awaitCommittedEvents(context.Background()) == nil {
 		return nil
 	}
 	if !l.shipper.store.Consensus().Status().Bootstrapped {
 		l.refusedRealms.Store(realm, true)
 	}
 	return fmt.Errorf("node %s is not ready", l.shipper.config.Node)
+}
+
+func (l *linkSet) admitDial(realm string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.admitter.AdmitDial(time.Now(), l.shipper.view.Load(), realm)
+}
+
+func (l *linkSet) shouldClose(view *plan.View, id plan.LinkID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.admitter.ShouldClose(view, id)
 }
 
 func (l *linkSet) listRefusedRealms() (realms []string) {

@@ -22,8 +22,9 @@ type linkSet struct {
 	shipper *Shipper
 	mutex   sync.Mutex
 	// links is replaced, never modified.
-	links   []*link.Link
-	stopped bool
+	links    []*link.Link
+	stopped  bool
+	admitter plan.Admitter
 	// warnedAt has, by realm, when a failed dial was last logged.
 	warnedAt sync.Map
 	// search is the running search of a restore, which takes the accepted links.
@@ -132,7 +133,7 @@ func (l *linkSet) retireLinks(view *plan.View) {
 		}
 	}
 	for _, reported := range view.Local.Links {
-		if !view.ShouldClose(reported.LinkID) {
+		if !l.shouldClose(view, reported.LinkID) {
 			continue
 		}
 		if carried := l.findLink(reported.LinkID); carried != nil {

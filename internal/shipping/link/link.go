@@ -166,7 +166,7 @@ func (l *Link) OpenTransfer() (*mux.Stream, error) {
 	return l.bulk.Open(kindTransfer)
 }
 
-// RequestMove asks the dialing end to replace this link with one to node.
+// RequestMove asks the dialing end to replace this link with one to node, or to any node that accepts it if node is empty.
 func (l *Link) RequestMove(node string) error {
 	if err := l.checkOpen(); err != nil {
 		return err

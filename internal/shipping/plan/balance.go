@@ -13,7 +13,7 @@ const (
 	failedMoveInterval = 10 * time.Minute
 )
 
-// Move asks the realm at the other end of Link to dial Node instead.
+// Move asks the realm at the other end of Link to dial Node instead, or any other node if Node is empty.
 type Move struct {
 	Link LinkID
 	Node string
@@ -31,8 +31,9 @@ type Balancer struct {
 // Step returns the move to request now, if any.
 func (b *Balancer) Step(now time.Time, view *View) (move Move, found bool) {
 	maps.DeleteFunc(b.requested, func(_ LinkID, at time.Time) bool { return now.Sub(at) > failedMoveInterval })
-	move, found = b.findMoveToPrimary(view)
-	if !found {
+	if view.isFallback() {
+		move, found = b.findMoveFromFallback(now, view)
+	} else if move, found = b.findMoveToPrimary(view); !found {
 		move, found = b.findEvenMove(now, view)
 	}
 	if found {

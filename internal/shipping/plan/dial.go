@@ -45,7 +45,7 @@ func (v *View) hasLongerLogThan(carrier *Report) bool {
 	return !v.Local.HasQuorum && !carrier.HasQuorum && carrier.OwnEnd > 0 && carrier.OwnEnd < v.Local.OwnEnd
 }
 
-// AcceptsLinks reports whether this node should carry links that other realms dial.
+// AcceptsLinks reports whether this node should carry links that other realms dial. Admitter has the exception.
 func (v *View) AcceptsLinks() bool {
 	return v.Local.Eligible || v.Local.HasQuorum && !v.IsIsolated() && !slices.ContainsFunc(v.Reports, func(report *Report) bool { return report.Eligible })
 }

@@ -81,7 +81,8 @@ func (h *Health) Update(now time.Time, state NodeState, local *Report, peers []*
 	}
 	// A receiver proposes its watermarks, for which a majority must copy from it and report back.
 	disconnected := slices.Concat(local.Unreachable, listDeafPeers(local.Node, peers))
-	local.Eligible = local.Eligible && hasMajorityWithout(state.Members, disconnected) && now.Sub(h.stalledAt) >= stallAvoidanceTime
+	isHealthy, hasMajority := local.Eligible && now.Sub(h.stalledAt) >= stallAvoidanceTime, hasMajorityWithout(state.Members, disconnected)
+	local.Eligible, local.lacksOnlyMajority = isHealthy && hasMajority, isHealthy && !hasMajority
 }
 
 func hasMajorityWithout(members []api.Member, excluded []string) bool {

@@ -26,6 +26,8 @@ type Report struct {
 	CaughtUp bool
 	// Eligible is true if the node can carry a link without degrading it.
 	Eligible bool
+	// lacksOnlyMajority is true if the node would be Eligible if it exchanged reports with a majority. It is not encoded.
+	lacksOnlyMajority bool
 	// IsFull is true while the node cannot write its mirrors.
 	IsFull bool
 	// Unreachable lists the members whose reports the node lacks.

@@ -75,11 +75,13 @@ func (q Quorum) hasCopies(view *View, origin Origin, condition func(MirrorReport
 // IsProposer reports whether this node proposes the watermarks of origin: it is
 // the receiver, or else has the longest copy. Only such a node can check the
 // marks of all its peers against its own log; the leader may be far behind.
+// An eligible node does not defer to a peer that may lack the reports for a proposal.
 func (v *View) IsProposer(origin Origin) bool {
 	local, nodes := v.Local.findTargetCopy(origin), origin.Placement.Target().Nodes
 	return v.Local.HasQuorum && nodes.Includes(v.Local.Node) && (local.Receiving || !slices.ContainsFunc(v.Reports, func(report *Report) bool {
 		mirror := report.findTargetCopy(origin)
-		return report.HasQuorum && nodes.Includes(report.Node) && (mirror.Receiving || mirror.End > local.End || mirror.End == local.End && report.Node < v.Local.Node)
+		canPropose := report.HasQuorum && (report.Eligible || len(report.Unreachable) == 0 || !v.Local.Eligible)
+		return canPropose && nodes.Includes(report.Node) && (mirror.Receiving || mirror.End > local.End || mirror.End == local.End && report.Node < v.Local.Node)
 	}))
 }
 
