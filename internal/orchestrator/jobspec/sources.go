@@ -147,6 +147,7 @@ func (s *Source) listPathTemplates() []string {
 func (s *Source) LiteralPrefix() string { return s.literals[0] }
 
 // MatchStream returns each assignment of the variables for which StreamPrefix is a prefix of name, which has no realm.
+// It omits those with a value that no partition can have, such as one that ends within a character.
 func (s *Source) MatchStream(name string) (assignments []map[string]string) {
 	values := make(map[string]string)
 	var matchFrom func(index int, rest string)
@@ -157,8 +158,10 @@ func (s *Source) MatchStream(name string) (assignments []map[string]string) {
 			return
 		}
 		for length := 1; matches && length <= len(rest) && rest[length-1] != '/'; length++ {
-			values[s.variables[index]] = rest[:length]
-			matchFrom(index+1, rest[length:])
+			if strings.HasPrefix(rest[length:], s.literals[index+1]) && partition.ValidatePath(rest[:length]) == nil {
+				values[s.variables[index]] = rest[:length]
+				matchFrom(index+1, rest[length:])
+			}
 		}
 	}
 	matchFrom(0, name)

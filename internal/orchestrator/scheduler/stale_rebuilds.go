@@ -184,7 +184,7 @@ func (s *Scheduler) handleStaleInstance(batch *model.Batch, name string) (needsT
 		}
 		timer := s.rebuildTimers[name]
 		timer.checkPosition = cmp.Or(timer.checkPosition, s.state.Position)
-		switch isComplete, err := s.environment.CheckSources(name, filters); {
+		switch isComplete, err := s.environment.CheckSources(name, slices.DeleteFunc(filters, isUnmatchable)); {
 		case !isComplete:
 			return false, nil
 		case err != nil:

@@ -111,13 +111,18 @@ func (s *Scheduler) readSourceEvents() error {
 		if s.state.SourcePositions[prefix] == 0 {
 			continue // Its last job has been deleted.
 		}
+		filter := api.Filter{StreamPrefix: s.state.Realm + "/" + prefix}
+		if isUnmatchable(filter) {
+			search.positions[prefix] = max(search.positions[prefix], s.topology.Position)
+			continue
+		}
 		after := search.cursors[prefix]
 		if recorded := s.state.SourcePositions[prefix]; recorded > search.positions[prefix] {
 			after, search.positions[prefix] = api.Cursor(recorded), recorded
 		}
 		page, err := s.environment.ReadEvents(api.ReadEventsRequest{
 			Realm: s.state.Realm, After: after, History: api.CurrentHistory,
-			Filter: api.Filter{StreamPrefix: s.state.Realm + "/" + prefix}, Limit: maxRoundSourceEvents, Stale: true,
+			Filter: filter, Limit: maxRoundSourceEvents, Stale: true,
 		})
 		if err != nil {
 			return err
@@ -136,6 +141,9 @@ func (s *Scheduler) readSourceEvents() error {
 	}
 	return nil
 }
+
+// isUnmatchable reports whether the prefix of filter is longer than any stream. The store refuses such a filter.
+func isUnmatchable(filter api.Filter) bool { return len(filter.StreamPrefix) > api.MaxStreamBytes }
 
 func (s *Scheduler) addSourceChecks(prefix string, events []api.Event) {
 	for _, job := range s.state.ActiveJobs() {
@@ -226,6 +234,9 @@ func (s *Scheduler) listCheckedPartitions(check *staleCheck) (names []string, is
 	prefix := literals[0]
 	for index := 0; index < len(variables) && check.values[variables[index]] != ""; index++ {
 		prefix += check.values[variables[index]] + literals[index+1]
+	}
+	if len(prefix) > api.MaxPartitionPathBytes {
+		return nil, true, nil
 	}
 	list, err := s.environment.ListStreams(api.ListStreamsRequest{Prefix: model.KindPartition.Stream(s.state.Realm, prefix), After: check.lastListed, Limit: maxRoundStaleChecks, Stale: true})
 	for _, listed := range list.Streams {

@@ -1,0 +1,43 @@
+package orchestrator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+)
+
+func TestSourceThatNamesNoPartitionStopsNoSearchForLateEvents(t *testing.T) {
+	for name, test := range map[string]struct {
+		prefix, stream string
+		staleNames     []string
+	}{
+		"multibyte letter": {"calibration/{bay}", "calibration/süd", []string{"site/rollup/süd/1/1"}},
+		"long value":       {"calibration/{bay}/", "calibration/" + strings.Repeat("x", 232) + "/a", nil},
+		"long values":      {"c/{bay}/{row}/", "c/" + strings.Repeat("x", 120) + "/" + strings.Repeat("y", 120) + "/a", nil},
+		"long prefix":      {strings.Repeat("x", api.MaxStreamBytes), "other", nil},
+		"long filter":      {strings.Repeat("x", 246) + "/{bay}", "other", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+				site.applyJobs(newSourceJob("rollup/{bay}/{row}/{hour}", api.JobSource{StreamPrefix: "sensor/{bay}/"}, api.JobSource{StreamPrefix: test.prefix}))
+				site.startWorker("w", 1)
+				createAndCheckWant := func(name string) {
+					id := site.createWant(name)
+					advanceTime(10 * time.Second)
+					require.Equal(t, api.WantSatisfied, site.getWant(id).State)
+				}
+				createAndCheckWant("site/rollup/north/1/1")
+				createAndCheckWant("site/rollup/süd/1/1")
+				site.appendReading(test.stream, "{}")
+				site.appendReading("sensor/north/a", "{}")
+				createAndCheckWant("site/rollup/north/1/1")
+				site.requireRunCount("site/rollup/north/1/1", 2)
+				site.requireStale(test.staleNames...)
+			})
+		})
+	}
+}
