@@ -41,9 +41,28 @@ An import whose first new line gets no condition now waits for the other imports
 the file's device and inode, so it cannot block the file's writer, and ends with its process. `TestConcurrentImportsOfOneFileWithoutAReadGrantStoreEachLineOnce` failed before.
 An import that had to wait reads the file once more.
 
-Still open for two copies of a file, two hosts or network namespaces, and the late append of a killed run. What was examined:
+That left two copies of a file, two hosts or network namespaces, and the late append of a killed run. What was examined first:
 
 - Learning the version from an append without events. That needs a read grant too.
 - Guessing the version from the end of the previous import. That fails after each rotation, and with any other writer.
 - Revealing the version to writers. The first release promises that a conflict does not.
 - An ID that both imports share. An append cannot require that an ID is absent without storing it, and a shared ID drops the first line of another file that starts alike.
+
+## A condition without the version
+
+The import does not need to know the version, only to name it. A probe with `api.ProbeVersion` now gets a random handle, which the node resolves in a later append.
+So a writer without a read grant has the same condition as any other, and a killed run's late append is refused. The replicated command has the plain version, so no format changes.
+
+The node stores its last 4,096 handles. A handle that encrypts the version needs no state, but leaves too few bits for a nonce, so equal handles would show that a stream is idle.
+The constant differs from the probe version of earlier clients, which would take a handle for a version and be refused on a contended stream.
+
+`TestConcurrentImportsOfTwoCopiesWithoutAReadGrantStoreEachLineOnce` in `test/security` failed before.
+
+Cost: 100 KB per node. Without a read grant, a file whose stream has other writers is checked up to four times, and a failover during the first new line's append can end the import with `outcome_unknown`.
+
+## Still open
+
+- Without a read grant, an import cannot skip the events of other writers. After three conflicts it drops the condition, because a refusal would stop such importers for good.
+- A copy that is shorter than an imported file cannot derive that file's IDs, so it counts as another file. No grant or order changes that.
+
+The known-issue test in `internal/cli/importer` has an import without a condition.

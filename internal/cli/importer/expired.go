@@ -20,7 +20,7 @@ func (s *sink) appendUnexpired(ctx context.Context, records []record, refusal er
 	probes.SetLimit(maxRunningProbes)
 	for index := range records {
 		probes.Go(func() error {
-			code, _, err := probeIDs(probeContext, s.store, records[index].stream, records[index].event.ID)
+			code, _, err := probeIDs(probeContext, s.store, records[index].stream, impossibleVersion, records[index].event.ID)
 			isExpired[index] = code == api.CodeEventIDExpired
 			return err
 		})

@@ -98,7 +98,7 @@ func Import(ctx context.Context, store Appender, input io.Reader, options Option
 			}
 		case !errors.Is(err, errAnchorOutdated):
 			return summary, err
-		case attempt == maxConditionalAttempts && options.Overlap == OverlapSkip:
+		case attempt == maxConditionalAttempts && options.Overlap == OverlapSkip && source.hasReadableAnchorVersion():
 			return summary, api.Errorf(api.CodeFailedPrecondition, "other writers keep changing the stream of the first new line, "+
 				"so a concurrent import of this file cannot be ruled out; repeat the import, or give the lines IDs")
 		}
@@ -111,23 +111,25 @@ func Import(ctx context.Context, store Appender, input io.Reader, options Option
 
 // maxConditionalAttempts bounds the attempts that end with errAnchorOutdated, so that other writers of a stream cannot
 // starve an import. Then one with OverlapSkip, whose file is known to grow, is refused, and any other drops its condition.
+// So does one without a read grant, which cannot tell the events of other writers from those of a concurrent import.
 const maxConditionalAttempts = 3
 
 var errAnchorOutdated = errors.New("the stream has changed since the search for earlier imports")
 
 // importSource is one attempt of Import. With isConditional, it may return errAnchorOutdated, and has then stopped reading the input.
-// Without hasLock, it returns errLockRequired instead of appending an anchor without a condition.
+// Without hasLock, it returns errLockRequired instead of appending an anchor whose condition is absent, or may be dropped by a concurrent import.
 func importSource(ctx context.Context, store Appender, source *source, isConditional, hasLock bool) (Summary, error) {
 	totalCount, err := source.checkIfSeekable(ctx, store)
 	if err != nil {
 		return Summary{}, err
 	}
 	options := source.options
+	// A handle may stand for api.NoStream.
 	if version := source.anchorVersion; !isConditional || options.ExpectedVersion >= api.NoStream ||
-		options.ExpectedVersion == api.StreamExists && version != nil && *version == api.NoStream {
+		options.ExpectedVersion == api.StreamExists && version != nil && (*version == api.NoStream || version.IsHandle()) {
 		source.anchorVersion = nil
 	}
-	if !hasLock && source.hasNewAnchor && source.anchorVersion == nil && options.ExpectedVersion < api.NoStream {
+	if !hasLock && source.hasNewAnchor && !source.hasReadableAnchorVersion() && options.ExpectedVersion < api.NoStream {
 		return Summary{}, errLockRequired
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -149,6 +151,10 @@ func importSource(ctx context.Context, store Appender, source *source, isConditi
 		err = errUnfinishedLine
 	}
 	return sink.summary, err
+}
+
+func (s *source) hasReadableAnchorVersion() bool {
+	return s.anchorVersion != nil && !s.anchorVersion.IsHandle()
 }
 
 type sink struct {

@@ -328,7 +328,7 @@ func TestKnownIssueConcurrentImportsOfTwoCopiesWithoutAReadGrantStoreEachLineOnc
 	})
 	_, err := Import(t.Context(), writeOnlyStore{f.store}, strings.NewReader(formatNumbers(0, 100)), logOptions)
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, f.readStream() == formatNumbers(0, 200), "without a read grant, the first new line of an import is appended without a condition")
+	knownissue.ExpectFailure(t, f.readStream() == formatNumbers(0, 200), "without a version or its handle, the first new line of an import is appended without a condition")
 }
 
 func TestGrownFileWithALineForASealedStreamAppendsNothing(t *testing.T) {

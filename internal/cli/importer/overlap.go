@@ -39,7 +39,7 @@ type filePrefix struct {
 	hasDerivedID           bool
 	// idPrefix starts the derived IDs of a file that ends there.
 	idPrefix string
-	// streamVersion is set for an anchor: the version of stream at the first probe that did not find it.
+	// streamVersion is set for an anchor: the version of stream at the first probe that did not find it, or a handle for that.
 	streamVersion *api.Version
 }
 
@@ -138,7 +138,11 @@ func (o *overlapSearch) probeAnchor(ctx context.Context, anchor *filePrefix, can
 	for index, candidate := range candidates {
 		ids[index] = candidate.idPrefix + strconv.Itoa(anchor.eventIndex)
 	}
-	code, version, err := probeIDs(ctx, o.store, anchor.stream, ids...)
+	expectedVersion := api.Version(impossibleVersion)
+	if anchor.streamVersion == nil {
+		expectedVersion = api.ProbeVersion // A node keeps few handles, so only the first probe asks for one.
+	}
+	code, version, err := probeIDs(ctx, o.store, anchor.stream, expectedVersion, ids...)
 	anchor.streamVersion = cmp.Or(anchor.streamVersion, version)
 	if err != nil {
 		return false, fmt.Errorf("stopped at line %d: %w", anchor.lineNumber, err)
@@ -147,10 +151,10 @@ func (o *overlapSearch) probeAnchor(ctx context.Context, anchor *filePrefix, can
 }
 
 // probeIDs returns the code, which is empty for a duplicate, with which the store answers ids in stream. The store checks IDs
-// before the expected version, so an append with an impossible version tells that, writes nothing and needs no read grant.
+// before the expected version, so an append with an impossible expectedVersion tells that, writes nothing and needs no read grant.
 // The version of stream is nil unless the code is api.CodeWrongExpectedVersion.
-func probeIDs(ctx context.Context, store Appender, stream string, ids ...string) (code api.Code, version *api.Version, err error) {
-	probe := api.StreamAppend{Stream: stream, ExpectedVersion: impossibleVersion, Events: make([]api.NewEvent, len(ids))}
+func probeIDs(ctx context.Context, store Appender, stream string, expectedVersion api.Version, ids ...string) (code api.Code, version *api.Version, err error) {
+	probe := api.StreamAppend{Stream: stream, ExpectedVersion: expectedVersion, Events: make([]api.NewEvent, len(ids))}
 	for index, id := range ids {
 		probe.Events[index] = api.NewEvent{ID: id, Type: probeEventType}
 	}
@@ -166,8 +170,11 @@ func probeIDs(ctx context.Context, store Appender, stream string, ids ...string)
 const maxAnchorRetries = 20
 
 // skipUnrelatedEvents advances the expected version of anchor to the end of its stream, which is much faster than
-// another search. It returns false if one of those events may be the same line under the ID of another import.
+// another search. It returns false if one of those events may be the same line under the ID of another import, or cannot be read.
 func skipUnrelatedEvents(ctx context.Context, store Appender, anchor *record) bool {
+	if anchor.expectedVersion.IsHandle() {
+		return false
+	}
 	suffix := "-" + strings.TrimPrefix(anchor.event.ID, anchor.idPrefix)
 	for lastVersion := api.StreamEnd; *anchor.expectedVersion < lastVersion; {
 		page, err := store.ReadStream(ctx, api.ReadStreamRequest{Stream: anchor.stream, From: new(*anchor.expectedVersion + 1), Limit: api.MaxPageEvents})

@@ -35,22 +35,29 @@ func (b backend) Append(ctx context.Context, appends ...api.StreamAppend) ([]api
 		return nil, err
 	}
 	results, err := b.inner.Append(ctx, appends...)
-	return results, redactConflict(principal, err)
+	return results, b.redactConflict(principal, err, isVersionProbe(appends))
 }
 
 func (b backend) AppendAsync(ctx context.Context, requests []event.AppendRequest, done event.OutcomeHandler) {
 	principal := auth.PrincipalFrom(ctx)
 	requests = event.FilterRequests(requests, done, func(appends []api.StreamAppend) error { return b.admitAppend(ctx, principal, appends) })
+	var probeTags []uint64
+	for index := range requests {
+		if isVersionProbe(requests[index].Appends) {
+			probeTags = append(probeTags, requests[index].Tag)
+		}
+	}
 	b.inner.AppendAsync(ctx, requests, func(tag uint64, results []api.AppendResult, err error) {
-		done(tag, results, redactConflict(principal, err))
+		done(tag, results, b.redactConflict(principal, err, slices.Contains(probeTags, tag)))
 	})
 }
 
-// admitAppend authorizes appends, and records principal in the worker registrations among them.
+// admitAppend authorizes appends, resolves their version handles, and records principal in the worker registrations among them.
 func (b backend) admitAppend(ctx context.Context, principal *auth.Principal, appends []api.StreamAppend) error {
 	if err := authorizeAppend(principal, appends); err != nil {
 		return err
 	}
+	b.handles.resolveHandles(appends)
 	if !slices.ContainsFunc(appends, func(part api.StreamAppend) bool { return isBuildStream(part.Stream) }) {
 		return nil
 	}
@@ -95,7 +102,8 @@ func selectWriteRole(part api.StreamAppend) auth.Role {
 }
 
 // redactConflict removes what err says about the stored events of a stream that principal cannot read.
-func redactConflict(principal *auth.Principal, err error) error {
+// With isProbe, it replaces the current version by a handle.
+func (b backend) redactConflict(principal *auth.Principal, err error, isProbe bool) error {
 	if err == nil {
 		return nil
 	}
@@ -105,5 +113,8 @@ func redactConflict(principal *auth.Principal, err error) error {
 	}
 	redacted := api.Errorf(conflict.Code, "the append conflicts with stream %q; user %q needs a read grant for the details", conflict.Stream, principal.Name)
 	redacted.Stream = conflict.Stream
+	if isProbe && conflict.Code == api.CodeWrongExpectedVersion && conflict.CurrentVersion != nil {
+		redacted.CurrentVersion = new(b.handles.issueHandle(conflict.Stream, *conflict.CurrentVersion))
+	}
 	return redacted
 }

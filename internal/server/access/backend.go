@@ -16,10 +16,13 @@ import (
 type backend struct {
 	inner   service.Backend
 	ownRuns *ownRunCache
+	handles *versionHandles
 }
 
 // NewBackend returns inner limited to the grants of the principal in each call's context.
-func NewBackend(inner service.Backend) service.Backend { return backend{inner, newOwnRunCache()} }
+func NewBackend(inner service.Backend) service.Backend {
+	return backend{inner, newOwnRunCache(), new(versionHandles)}
+}
 
 // Status needs no grant, because every client discovers the nodes with it.
 func (b backend) Status(ctx context.Context) (api.Status, error) {
