@@ -16,7 +16,7 @@ Both now look for a manifest of the history that the backup records as archived.
 
 **Tests.** `TestNothingIsArchivedToAStoreThatLacksTheArchive`, `TestRestoredHeadquartersRefusesAnEmptyMountPoint`, `TestHeadquartersFromItsOwnLogUploadsNothingToAnEmptyMountPoint`.
 
-**Cost.** Uploads to a replaced bucket need that object, also after a restore. A realm's very first upload cannot detect a missing mount.
+**Cost.** Uploads to a replaced bucket need that object, also after a restore. A realm's very first upload cannot detect a missing mount, nor can that after a restore of a full backup which precedes it.
 A backup of only the own log, or a salvage without Raft state, does not record whether the realm was archived. A tester restored both against an empty mount point, so those need that object too.
 With `--ignore-copies '*'` such a restore skips that check, and its first upload still went to the mount point. The writer of such a history now needs a restore point of the realm in the store, or that object.
 So does a realm that was restored this way and gets its first archive later. A check at the restore was rejected: it would block the one option that works without the archive, and miss a mount that is absent only on the later leader.

@@ -18,4 +18,6 @@ Keeping the archive's mirrors in such a restore was rejected, because the operat
 If the archive is lost as well, no realm has the prefix, and the site ships nothing more. The mirror would have to skip it. A watermark alone puts the lost
 positions into the merged order, where every replay would stop; skipping them silently breaks the promise that a replay has no gap.
 It needs an operator's command, a replicated record of the gap and an error for readers, and so format version 3. That was designed by reading and not built.
+A second look found no smaller safe fix: the mirror cannot tell a lost archive from an unmounted one, so an automatic skip could discard events that still exist.
+The site's health now [shows the failing transfer](bug-new-archive-starves-new-site.md).
 The test is `TestKnownIssueSiteShipsAfterItsDeletedEventsWereLostWithHeadquartersAndItsArchive`.

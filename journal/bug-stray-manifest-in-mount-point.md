@@ -13,7 +13,7 @@ A catalog that the realm had recorded and the store lacked was uploaded again wi
 **Wrong guess.** That seemed enough, but seed 16 of the new simulation lost the restore point. The likely cause is a writer that loads the stray manifest and then commits its successor to the mounted store.
 The seed passes since the [count of mount changes](bug-archive-unmounted-during-batch.md) guards every commit, and not only those of uploads.
 
-**Tests.** `TestNothingIsArchivedToAMountPointWithOldObjects` fails without the fix. `TestArchiveSurvivesAMountPointWithStrayManifests` is the simulation.
+**Tests.** `TestNothingIsArchivedToAMountPointWithOldObjects` fails without the fix. `TestArchiveSurvivesAMountPointWithStrayManifests` adds the fault to the simulation; it also passed 16 seeds before the fix.
 
 **Cost.** One read of the manifest for each batch, and one of a byte for each epoch. A store that lacks a recorded catalog, such as a lagging replica of a bucket, now needs `new-archive`.
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +19,11 @@ import (
 	"github.com/kolvana/realmlog/internal/transport/mux"
 )
 
-const healthInterval = 2 * time.Second
+const (
+	healthInterval = 2 * time.Second
+	// maxTransferProblems keeps a report within the size that a link accepts.
+	maxTransferProblems = 4
+)
 
 // HealthSource measures the local realm.
 type HealthSource interface {
@@ -32,6 +38,8 @@ type peerHealth struct {
 	Node api.NodeHealth `json:"node"`
 	// Realms has the reports that arrived over the node's links.
 	Realms map[string]*api.RealmHealth `json:"realms,omitempty"`
+	// TransferErrors has, by origin, the result of replica.Mirror.FindLinkFailure.
+	TransferErrors map[string]string `json:"transfer_errors,omitempty"`
 }
 
 // healthExchange carries each realm's health over its uplinks, outside the log, so that it
@@ -62,7 +70,12 @@ func (h *healthExchange) run(ctx context.Context) {
 }
 
 func (h *healthExchange) buildAnswer() peerHealth {
-	answer := peerHealth{Node: h.config.Health.MeasureNode(), Realms: map[string]*api.RealmHealth{}}
+	answer := peerHealth{Node: h.config.Health.MeasureNode(), Realms: map[string]*api.RealmHealth{}, TransferErrors: map[string]string{}}
+	for _, mirror := range h.mirrors.List() {
+		if err := mirror.FindLinkFailure(time.Now(), h.view.Load()); err != nil {
+			answer.TransferErrors[mirror.Origin] = fmt.Sprintf("%.400v", err)
+		}
+	}
 	for realm, connected := range h.view.Load().MapConnectedLinks() {
 		if carried := h.links.findLink(connected.LinkID); carried != nil && carried.Health() != nil {
 			answer.Realms[realm] = carried.Health()
@@ -108,6 +121,7 @@ func (h *healthExchange) sendReport(ctx context.Context, uplinks []*link.Link) {
 		node.Name, node.Learner, node.Reachable, node.Serving = member.Name, member.Learner, member.Reachable, member.Serving
 		report.Nodes = append(report.Nodes, node)
 	}
+	report.Problems = h.listTransferProblems(*h.answers.Load(), func(string) bool { return true })
 	message, err := json.Marshal(report)
 	if err != nil {
 		return
@@ -121,6 +135,23 @@ func (h *healthExchange) sendReport(ctx context.Context, uplinks []*link.Link) {
 	h.sent = sent
 }
 
+// listTransferProblems describes the first origins that isSelected accepts and that a node of this realm cannot copy.
+func (h *healthExchange) listTransferProblems(answers map[string]peerHealth, isSelected func(origin string) bool) (problems []api.HealthProblem) {
+	causes := map[string]string{}
+	for _, answer := range answers {
+		for origin, cause := range answer.TransferErrors {
+			if isSelected(origin) {
+				causes[origin] = max(causes[origin], cause)
+			}
+		}
+	}
+	for _, origin := range slices.Sorted(maps.Keys(causes))[:min(len(causes), maxTransferProblems)] {
+		message := fmt.Sprintf("%s cannot copy the log of %s: %s", h.config.Realm, origin, causes[origin])
+		problems = append(problems, api.HealthProblem{Kind: health.TransferFailing, Message: message})
+	}
+	return problems
+}
+
 // setHealth fills in the Health of mirrors.
 func (h *healthExchange) setHealth(mirrors []api.MirrorStatus) {
 	connected, answers := h.view.Load().MapConnectedLinks(), h.answers.Load()
@@ -129,7 +160,9 @@ func (h *healthExchange) setHealth(mirrors []api.MirrorStatus) {
 		mirror.Health = health.NewUnknown()
 		if carried, found := connected[mirror.Realm]; found && answers != nil {
 			if report := (*answers)[carried.Node].Realms[mirror.Realm]; report != nil {
-				mirror.Health = health.Evaluate(*report, h.readRealmClock())
+				combined := *report
+				combined.Problems = slices.Concat(h.listTransferProblems(*answers, func(origin string) bool { return origin == mirror.Realm }), report.Problems)
+				mirror.Health = health.Evaluate(combined, h.readRealmClock())
 			}
 		}
 	}

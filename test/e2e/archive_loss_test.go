@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -117,4 +118,47 @@ func TestNewArchiveContinuesAfterTheEventsThatWereLostWithThePreviousOne(t *test
 	requireKeptEvents()
 	local.appendEvents(placedSite, 1)
 	local.waitUntilArchived()
+}
+
+func TestHealthNamesATransferThatALostArchiveBlocks(t *testing.T) {
+	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
+	local.WaitForMirror(placedSite, "hq")
+	local.Cut(placedSite)
+	local.deleteCurrentEvents("hq")
+	local.Stop("hq-1")
+	remount := local.unmountArchive()
+	local.Restart("hq-1")
+	local.Heal(placedSite)
+	hasState := func(state api.HealthState) func(api.Status) bool {
+		return func(status api.Status) bool {
+			return len(status.Mirrors) > 0 && status.Mirrors[0].Health.State == state
+		}
+	}
+	problem := local.WaitForStatus("hq-1", hasState(api.HealthDegraded)).Mirrors[0].Health.Problems[0]
+	require.Equal(t, "transfer_failing", problem.Kind)
+	require.Contains(t, problem.Message, "from the archive")
+	require.Contains(t, local.requireSuccess("hq", "status"), placedSite+" cannot copy the log of hq")
+
+	local.Stop("hq-1")
+	remount()
+	local.Restart("hq-1")
+	local.WaitForMirror(placedSite, "hq")
+	local.WaitForStatus("hq-1", hasState(api.HealthHealthy))
+}
+
+func TestHealthNamesASiteWhoseDeletedEventsHeadquartersLacks(t *testing.T) {
+	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
+	local.WaitForMirror("hq", placedSite)
+	path := filepath.Join(t.TempDir(), "hq.backup")
+	local.requireSuccess("hq", "backup", path)
+	local.deleteCurrentEvents(placedSite)
+	local.Stop("hq-1")
+	local.unmountArchive()
+	local.replaceAllDisks("hq")
+	local.runRestore("hq", path, "--yes", "--ignore-copies", "*")
+	local.WaitForStatus("hq-1", func(status api.Status) bool {
+		return len(status.Mirrors) > 0 && slices.ContainsFunc(status.Mirrors[0].Health.Problems, func(problem api.HealthProblem) bool {
+			return strings.Contains(problem.Message, "hq cannot copy the log of "+placedSite)
+		})
+	})
 }

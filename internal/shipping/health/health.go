@@ -11,6 +11,9 @@ import (
 
 const certificateWarningPeriod = 30 * 24 * time.Hour
 
+// TransferFailing is the only kind of problem that Evaluate takes from the Problems of a report.
+const TransferFailing = "transfer_failing"
+
 // nodeCheck describes the nodes for which fails is true.
 type nodeCheck struct {
 	kind, description string
@@ -36,6 +39,7 @@ func NewUnknown() *api.RealmHealth {
 // Evaluate returns report with its State and Problems. The receiver of a report
 // calls it, so that the whole fleet has the same thresholds and one clock.
 func Evaluate(report api.RealmHealth, now time.Time) *api.RealmHealth {
+	reported := report.Problems
 	report.State, report.Problems = api.HealthHealthy, []api.HealthProblem{}
 	addProblem := func(isPresent bool, kind, format string, arguments ...any) {
 		if isPresent {
@@ -54,6 +58,9 @@ func Evaluate(report api.RealmHealth, now time.Time) *api.RealmHealth {
 			}
 		}
 		addProblem(len(names) > 0, check.kind, "%s: %s", check.description, strings.Join(names, ", "))
+	}
+	for _, problem := range reported {
+		addProblem(problem.Kind == TransferFailing, TransferFailing, "%s", problem.Message)
 	}
 	builds := report.Builds
 	addProblem(len(report.Forks) > 0, "fork", "forked mirrors: %s", strings.Join(report.Forks, ", "))

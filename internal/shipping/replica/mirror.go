@@ -37,8 +37,9 @@ type Mirror struct {
 	// source is what the writer should copy from.
 	source plan.Source
 	// retryTimes has the time until which each failed source is avoided.
-	retryTimes map[plan.Source]time.Time
-	progress   copyProgress
+	retryTimes  map[plan.Source]time.Time
+	progress    copyProgress
+	linkFailure linkFailure
 	// discardsPartialAppend is true from the detection of a conflicting partial append until the next attempt.
 	discardsPartialAppend bool
 	// discardTime is when damage beyond the watermark is discarded; zero if there is none.

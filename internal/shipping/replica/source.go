@@ -113,7 +113,8 @@ func (m *Mirror) FailAttempt(now time.Time, view *plan.View, attempt Attempt, er
 	if progress := [2]api.Position{attempt.Log.End(), attempt.Origin.Watermark.Position}; progress != w.progress {
 		w.progress, w.failures, w.forks = progress, 0, 0
 	}
-	if fork, isFork := errors.AsType[*transfer.ForkError](err); isFork {
+	fork, isFork := errors.AsType[*transfer.ForkError](err)
+	if isFork {
 		failure.Fork = m.classifyFork(now, view, attempt, fork)
 	}
 	failure.RetryDelay = min(minRetryDelay<<min(w.failures, persistentFailures), MaxRetryDelay)
@@ -122,6 +123,9 @@ func (m *Mirror) FailAttempt(now time.Time, view *plan.View, attempt Attempt, er
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.retryTimes[attempt.Source] = now.Add(failure.RetryDelay)
+	if attempt.Source.IsLink() && !isFork {
+		m.linkFailure.record(now, w.progress[0], err)
+	}
 	if m.source == attempt.Source {
 		m.source = plan.Source{}
 	}
