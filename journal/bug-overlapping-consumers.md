@@ -33,3 +33,7 @@ of one node are compared without a margin. That costs one status request per sav
 Still open for two different nodes. A start leaves no trace in the log, so only clocks can order it against a save. Log positions were
 considered: they are equal if nothing was appended in between. Stopping in every ambiguous case would stop a lone successor after a change of leader,
 which is when saves commit late. No event is lost either way.
+
+A second attempt used no clock: `Close` repeated its last save once that had committed. A killed process cannot do that, so an overlapping one sees two saves and stops.
+It was built and dropped. It doubles the events of every short run, and stops a successor that starts just before its predecessor closes, which
+`TestCloseSavesTheCursorAndTheScanInOneEvent` forbids. Without clocks, that handover and the overlap are the same sequence of requests.
