@@ -14,4 +14,12 @@ served from that. Otherwise the page is dropped and the read waits.
 
 **Test.** `TestSmallPageDoesNotWaitBehindStalledReaders`.
 
-**Cost.** While memory is scarce, the start of a large page is read twice, and such a page still waits behind stalled readers.
+**Cost.** While memory is scarce, the start of a large page is read twice.
+
+## Large pages
+
+A single read now keeps its trial page, which ends after about 512 KiB or one large event, while a quarter of the overdraft has room for it.
+So the bound on memory is unchanged, and stalled single reads lower the size of a small page to 384 KiB at worst. `TestSingleReadOfALargePageDoesNotWaitBehindStalledReaders` failed before.
+
+Still open for the pages of a subscription, which include KurrentDB reads, and for single reads beyond that quarter. A subscriber that will stall looks like any other until its page is built,
+so a few thousand would take any reserve. `TestKnownIssueLargePageOfASubscriptionWaitsBehindStalledReaders` shows it.

@@ -9,12 +9,14 @@ const (
 	overdraftShare = 16
 	// A page is small below 1/smallPageShare of the unused overdraft, so stalled ones leave room for smaller ones.
 	smallPageShare = 32
+	// Single reads of larger pages may use the first 1/largePageShare of the overdraft. Stalled subscribers would exhaust that.
+	largePageShare = 4
 	// maxTrialReads bounds the reads whose pages are not charged yet. Each has at most one event more than a small page.
 	maxTrialReads = 4
 )
 
 // ReadRepeatablePage is ReadPage for a read that may be called twice. The size of a page is known only once it is read. So instead
-// of waiting for memory, it first tries whether the page is small. If not, it calls discard, which must drop every reference to the page.
+// of waiting for memory, it first tries whether the page is small, or is a single read that fits the overdraft if it ends early. If not, it calls discard, which must drop every reference to the page.
 func ReadRepeatablePage(ctx context.Context, maxItems int, read func(PageLimit) (byteCount int, err error), discard func()) error {
 	if c := findCall(ctx); c != nil {
 		c.releasePage()
@@ -39,7 +41,7 @@ func (c *call) trySmallPage(ctx context.Context, maxItems int, read func(PageLim
 	// A page below this size was not cut by it.
 	limit.MaxBytes = min(limit.MaxBytes, smallPageBytes)
 	byteCount, err := read(limit)
-	if err == nil && byteCount < smallPageBytes {
+	if err == nil && (byteCount < smallPageBytes || !c.isSubscription && b.admitsLargePage(byteCount)) {
 		c.page = c.owner.NewReservation(Read)
 		c.page.isOverdraft = true
 		c.holdPage(byteCount)
@@ -62,4 +64,11 @@ func (b *Budget) computeSmallPageBytes() int {
 	defer b.mutex.Unlock()
 	state := &b.classes[Read]
 	return int(max(1, (state.maxBytes/overdraftShare-state.overdraftBytes)/smallPageShare))
+}
+
+func (b *Budget) admitsLargePage(byteCount int) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	state := &b.classes[Read]
+	return state.overdraftBytes+int64(byteCount) < state.maxBytes/overdraftShare/largePageShare
 }
