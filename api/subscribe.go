@@ -86,7 +86,7 @@ func ReadStreamEvents(ctx context.Context, store Store, request ReadStreamReques
 
 // ReadStreamPages yields consecutive pages of a stream. It ends at the LastVersion
 // of its first page, or with the first error; with request.Wait it behaves like SubscribeStream.
-// Each page requires the History of the previous one.
+// Each page requires the History of the previous one or, if the store does not know that, of the last event.
 func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest) iter.Seq2[StreamPage, error] {
 	reader := pageReader[ReadStreamRequest, StreamPage]{
 		follows: request.Wait && !request.Backward, advance: (*ReadStreamRequest).Advance,
@@ -108,10 +108,11 @@ func ReadStreamPages(ctx context.Context, store Store, request ReadStreamRequest
 	if streamer, ok := store.(PageStreamer); ok {
 		reader.stream = streamer.StreamVersions
 	}
+	pages := resumeAtKeptVersion(request, func(request ReadStreamRequest) iter.Seq2[StreamPage, error] { return reader.readPages(ctx, request) })
 	if request.Wait || request.Backward {
-		return reader.readPages(ctx, request)
+		return pages
 	}
-	return stopAtInitialVersion(reader.readPages(ctx, request))
+	return stopAtInitialVersion(pages)
 }
 
 // Advance moves the request past page and reports whether another page can follow.

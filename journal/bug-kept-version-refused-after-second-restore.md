@@ -1,7 +1,7 @@
 # A kept version is refused after a second restore of one backup
 
 An independent model tester found it. A reader saved `from` with the `history` of its page after one restore. After another restore of the
-same backup it got `failed_precondition` with a loss from position 1, although every event that it had seen was kept. This bug is open.
+same backup it got `failed_precondition` with a loss from position 1, although every event that it had seen was kept. It is fixed for iterators, and open for a reader that saves the `history` of a page.
 
 ## Cause
 
@@ -9,7 +9,7 @@ A stream page has the latest history of its realm. The second restore does not k
 
 ## Options
 
-All were examined by reading, and none was built.
+These were examined by reading.
 
 | Option | Obstacle |
 | --- | --- |
@@ -20,6 +20,7 @@ All were examined by reading, and none was built.
 
 The `history` of the last event that was read works.
 
-## Test
+## Fix for iterators
 
-The known-issue test in `internal/store/machine/second_restore_test.go`.
+`api.ReadStreamPages` repeats a read that is refused from position 1 with the history of its last event. Unlike the third option, that costs nothing until the refusal.
+`TestStreamIteratorContinuesAfterASecondRestoreOnlyIfItsLastEventIsKept` failed before. The known-issue test for single reads is in `internal/store/machine/second_restore_test.go`.
