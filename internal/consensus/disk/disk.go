@@ -49,6 +49,7 @@ type Disk struct {
 	log            *wal.Log
 	buffer         []byte
 	summarizer     summarizer
+	repeater       stateRepeater
 	isFormatRaised bool
 	// appliedFile is nil if it could not be opened.
 	appliedFile vfs.File
@@ -219,6 +220,7 @@ func (d *Disk) Write(record *wire.Record) error {
 		return fmt.Errorf("write the Raft WAL: %w", err)
 	}
 	d.keptRecord = nil
+	d.repeater.addRecord(record)
 	d.trackRecord(sequence, record)
 	return nil
 }
@@ -226,8 +228,8 @@ func (d *Disk) Write(record *wire.Record) error {
 func (d *Disk) encodeRecord(record *wire.Record) wal.Record {
 	d.summarizer.addRecord(record)
 	encoded := *record
-	if record.State != nil {
-		encoded.State = new(*record.State)
+	if state := d.repeater.selectState(record); state != nil {
+		encoded.State = new(*state)
 		encoded.State.LastEntry = d.summarizer.summary.LastEntry
 	}
 	data := wire.AppendRecord(d.buffer[:0], &encoded)

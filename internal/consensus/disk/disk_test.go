@@ -1,10 +1,13 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/uuid"
@@ -14,7 +17,9 @@ import (
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/log/wal"
+	"github.com/kolvana/realmlog/internal/log/wal/waltest"
 )
 
 const entryCount = 39
@@ -215,5 +220,41 @@ func TestDeletedFileWithTheLastEntryIsReportedAfterATornWrite(t *testing.T) {
 		require.Zero(t, loadStored(t, crashed.Clone()).State.Damage, "seed %d", seed)
 		removeWALFiles(t, crashed, earlierNames)
 		require.Equal(t, wire.DamageCorrupt, loadStored(t, crashed).State.Damage, "seed %d", seed)
+	}
+}
+
+func TestVoteFloorSurvivesDamageToTheFirstStateAfterARelease(t *testing.T) {
+	for _, laterRecordCount := range []uint64{1, 5, 40} {
+		fs := vfs.NewMemory()
+		options := newOptions(fs)
+		options.WAL = wal.Options{MinFileBytes: 32 << 10, MaxFileBytes: 32 << 10}
+		d, stored, err := Open(options)
+		require.NoError(t, err)
+		stored.State.RealmID, stored.State.Membership.Format = uuid.UUID{1}, format.V2
+		writeEntry := func(index uint64, state *wire.State, dataBytes int) {
+			entry := &raftpb.Entry{Index: new(index), Term: new(uint64(1)), Data: make([]byte, dataBytes)}
+			require.NoError(t, d.Write(&wire.Record{HardState: wire.HardState{Term: 1, Commit: index}, State: state, Entries: []*raftpb.Entry{entry}}))
+		}
+		// The large entry fills a file, so the checkpoint releases every earlier State.
+		writeEntry(1, stored.State, 1)
+		writeEntry(2, nil, 64<<10)
+		checkpoint := &wire.Checkpoint{Index: 2, Term: 1, Manifest: make([]byte, 2000)}
+		require.NoError(t, d.Write(&wire.Record{HardState: wire.HardState{Term: 1, Commit: 2}, State: stored.State, Checkpoint: checkpoint}))
+		require.NoError(t, d.Maintain())
+		for index := range laterRecordCount {
+			writeEntry(3+index, nil, 1)
+		}
+		require.NoError(t, d.Close())
+
+		names, err := fs.List("/raft/wal")
+		require.NoError(t, err)
+		path := "/raft/wal/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".wal") })]
+		content, err := vfs.ReadFile(fs, path)
+		require.NoError(t, err)
+		content[bytes.Index(content, []byte("time_us"))] ^= 1
+		require.NoError(t, waltest.OverwriteFile(fs, path, content))
+		state := loadStored(t, fs).State
+		require.Equal(t, wire.DamageCorrupt, state.Damage)
+		require.Equal(t, &wire.EntryID{Term: 1, Index: 2 + laterRecordCount}, state.VoteFloor)
 	}
 }

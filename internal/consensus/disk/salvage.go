@@ -27,3 +27,33 @@ func (d *Disk) salvageState() *wire.Record {
 	// The vote needs no repair, because every boot casts it for the node itself.
 	return &wire.Record{Version: summary.Version, HardState: wire.HardState{Term: summary.Term}, State: state}
 }
+
+// stateRepeatCount copies of a State exceed a damaged page of 4 KiB.
+const stateRepeatCount = 16
+
+// stateRepeater adds the unchanged State to the records after a checkpoint, which releases
+// all earlier ones. If the last record is intact, salvageState then finds a State too.
+type stateRepeater struct {
+	state          wire.State
+	remainingCount int
+}
+
+// selectState returns the State to encode with record, or nil.
+func (r *stateRepeater) selectState(record *wire.Record) *wire.State {
+	if record.State == nil && r.remainingCount > 0 {
+		return &r.state
+	}
+	return record.State
+}
+
+// addRecord is called once record is durable.
+func (r *stateRepeater) addRecord(record *wire.Record) {
+	r.remainingCount = max(r.remainingCount-1, 0)
+	if record.State == nil {
+		return
+	}
+	r.state = *record.State
+	if record.Checkpoint != nil {
+		r.remainingCount = stateRepeatCount
+	}
+}
