@@ -32,8 +32,8 @@ The bugs are in [bug-lasting-faults.md](bug-lasting-faults.md).
 ## Wrong guesses
 
 **The bulk load was not harmless.** A lack of inodes affects only new files, so the first version appended a whole segment during the fault.
-With that load and no fault, 4 of 4 fleets failed while eight ran at once; one fleet alone had an interruption of 1.3 s. The cause of that
-stall was not found. Two faults replace it, each with 2 MiB during the fault: one on new logs, and one after 15 MiB, at the end of a segment.
+With that load and no fault, 4 of 4 fleets failed while eight ran at once; one fleet alone had an interruption of 1.3 s. The cause was
+[the credit window](bug-credit-window-collapse.md), and `no_inodes` has that load again. Until then two faults replaced it, each with 2 MiB during the fault: one on new logs, and one after 15 MiB, at the end of a segment.
 The first passed 12 of 12. The second failed in the 8 cases with the leader or the link node, which the first version had hidden.
 
 **The race detector was too slow for the probes.** Four instrumented fleets on the loaded host had interruptions of 30 s. The test now starts the

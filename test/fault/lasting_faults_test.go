@@ -36,8 +36,8 @@ var lastingFaults = []lastingFault{
 	{name: "restart_loop", inject: injectRestartLoop, leaderRecoveryTimeout: 25 * time.Second},
 	{name: "stalled_disk", inject: newSyncDelayFault(20_000)},
 	{name: "no_space", inject: exhaustBlocks, needsSmallDisks: true},
-	{name: "no_inodes", inject: exhaustInodes, needsSmallDisks: true, bytesDuring: 2 << 20, expectedLogPattern: noSpacePattern},
 	// A segment of a log has 16 MiB.
+	{name: "no_inodes", inject: exhaustInodes, needsSmallDisks: true, bytesDuring: 17 << 20, expectedLogPattern: noSpacePattern},
 	{name: "no_inodes_at_segment_end", inject: exhaustInodes, needsSmallDisks: true, bytesBefore: 15 << 20, bytesDuring: 2 << 20, expectedLogPattern: noSpacePattern},
 	{name: "outbound_partition", listBlockedPairs: func(faulty, other string, _ int) []fleet.NodePair { return []fleet.NodePair{{faulty, other}} }},
 	{name: "inbound_partition", listBlockedPairs: func(faulty, other string, _ int) []fleet.NodePair { return []fleet.NodePair{{other, faulty}} }},

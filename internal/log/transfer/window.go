@@ -48,6 +48,9 @@ const (
 // the link drain and takes the next round as the new base. That idles the link
 // for one round trip.
 //
+// Any other round that begins with no byte in flight shows that the window was too small to cover the
+// delays of the two hosts. It has no rate, so the window doubles, up to initialWindowBytes.
+//
 // While packets are being lost, rounds are long without a queue. The window is then
 // larger and does not calibrate, and TCP's congestion control bounds the queue.
 type window struct {
@@ -163,6 +166,8 @@ func (w *window) finishRound(now time.Time) {
 		w.setSize(max(int64(float64(estimate)*lossyWindowGain/windowGain), w.sizeBytes*7/8))
 		// The base may include a retransmission, so it is measured again soon after the loss has ended.
 		w.roundCount = calibrationRounds - 4*lossyRounds
+	case !w.isRoundDrained && w.round.startBytes >= w.roundEndBytes:
+		w.setSize(max(w.sizeBytes, min(2*w.sizeBytes, initialWindowBytes)))
 	case hasQueue:
 		w.setSize(estimate)
 		w.isDraining = estimate < w.peakEstimate/2 || w.roundCount > calibrationRounds

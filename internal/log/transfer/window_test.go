@@ -142,3 +142,21 @@ func TestPacedReceiverKeepsGrantingLargeCredits(t *testing.T) {
 		w.recordPause(arrivedAt, now)
 	}
 }
+
+func TestWindowRecoversIfABusyHostDelaysEveryRound(t *testing.T) {
+	w, now := newWindow(0, 0), time.Unix(0, 0)
+	runRound := func(delay time.Duration) {
+		totalBytes, isDue := w.grantCredit(now)
+		require.True(t, isDue)
+		now = now.Add(delay)
+		w.recordArrival(now, int(totalBytes-w.receivedBytes))
+	}
+	w.setSize(DefaultMinWindowBytes)
+	// The whole window arrives in one read. Only every third round finds both hosts idle.
+	for index := range 100 {
+		runRound([]time.Duration{2, 45, 75}[index%3] * time.Millisecond)
+		if index >= 4 {
+			require.GreaterOrEqual(t, w.sizeBytes, int64(initialWindowBytes), "round %d", index)
+		}
+	}
+}
