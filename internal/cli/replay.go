@@ -72,7 +72,7 @@ func newReplayCommand() *cobra.Command {
 	return command
 }
 
-// explainEmptyReplay is replayInOneOrder, followed by the error of checkPrefixRealm if it had no event.
+// explainEmptyReplay is replayInOneOrder, followed by the error of checkPrefixRealm or checkOrigins if it had no event.
 func explainEmptyReplay(ctx context.Context, store api.Store, request api.ReadEventsRequest) iter.Seq2[api.EventPage, error] {
 	return func(yield func(api.EventPage, error) bool) {
 		isEmpty := true
@@ -84,7 +84,7 @@ func explainEmptyReplay(ctx context.Context, store api.Store, request api.ReadEv
 		if !isEmpty {
 			return
 		}
-		if err := checkPrefixRealm(ctx, store, request); err != nil {
+		if err := cmp.Or(checkPrefixRealm(ctx, store, request), checkOrigins(ctx, store, request, request.Filter.Origins)); err != nil {
 			yield(api.EventPage{}, err)
 		}
 	}
@@ -100,6 +100,20 @@ func checkPrefixRealm(ctx context.Context, store api.Store, request api.ReadEven
 		return fmt.Errorf("--stream-prefix %q must start with a realm: %w", prefix, err)
 	}
 	return nil
+}
+
+// checkOrigins returns an error if request does not wait and each of origins names an unknown realm.
+// One that is known, or a pattern, suffices, because the others may be sites that have not connected yet.
+func checkOrigins(ctx context.Context, store api.Store, request api.ReadEventsRequest, origins []string) (err error) {
+	for _, origin := range origins {
+		if request.Wait || api.ValidateRealm(origin) != nil {
+			return nil
+		}
+		if _, err = store.ListStreams(ctx, api.ListStreamsRequest{Prefix: origin + "/", Limit: 1, Stale: request.Stale}); api.CodeOf(err) != api.CodeUnknownRealm {
+			return nil
+		}
+	}
+	return err
 }
 
 func newTimeParser(target *time.Time) func(string) error {

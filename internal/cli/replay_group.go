@@ -45,6 +45,10 @@ func (g *groupReplay) printEvents(ctx context.Context, printer *eventPrinter, st
 	if request.Realm != "" {
 		options.Origins = []string{request.Realm}
 	}
+	// The filter of a new group is permanent.
+	if err := checkOrigins(ctx, store, request, options.Origins); err != nil {
+		return err
+	}
 	member, err := client.JoinGroup(ctx, store, g.name, options)
 	if err != nil {
 		return err

@@ -49,6 +49,9 @@ func (r *readCall) sendStream(request *api.ReadStreamRequest, firstVisible api.V
 		request.From, request.History = &firstVisible, api.CurrentHistory
 	}
 	for page, err := range service.ReadStreamPages(r.ctx, r.backend, *request) {
+		if r.isBackward && api.CodeOf(err) == api.CodeEventsDeleted && r.isRestHidden(request, firstVisible) {
+			return nil
+		}
 		if err != nil {
 			return err
 		}
@@ -60,11 +63,20 @@ func (r *readCall) sendStream(request *api.ReadStreamRequest, firstVisible api.V
 		if err == nil {
 			err = r.sendEvents(visible)
 		}
-		if err != nil || r.remainingCount == 0 || len(visible) < len(page.Events) {
+		if err != nil || r.remainingCount == 0 || len(visible) < len(page.Events) || r.isBackward && request.ResolveFrom() < firstVisible {
 			return err
 		}
 	}
 	return nil
+}
+
+// isRestHidden reports whether every event of the backward request is certainly below firstVisible.
+func (r *readCall) isRestHidden(request *api.ReadStreamRequest, firstVisible api.Version) bool {
+	if request.ResolveFrom() < firstVisible {
+		return true
+	}
+	end, err := r.readStreamEnd(request.Stream, false)
+	return err == nil && end.LastVersion < firstVisible
 }
 
 // readStreamEnd returns a page without events, whose LastVersion is api.NoStream if stream does not exist.
