@@ -42,3 +42,28 @@ func TestNodeCountsAsFullWhileItsMirrorGetsNoSpace(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeIsNotEligibleWhileWritesToItsMirrorFail(t *testing.T) {
+	t.Parallel()
+	for _, failedOperation := range []vfs.Operation{vfs.OperationCreate, vfs.OperationWrite} {
+		t.Run(string(failedOperation), func(t *testing.T) {
+			t.Parallel()
+			hq := startRealm(t, Config{Realm: "hq"}, nil)
+			waitUntil(t, func() bool { return hq.view.Load().Local.Eligible })
+			disk := hq.config.FS.(*vfs.Memory)
+			disk.SetHook(func(operation vfs.Operation, path string) error {
+				if operation == failedOperation && strings.Contains(path, "/mirrors/") && strings.HasSuffix(path, ".seg") {
+					return syscall.EIO
+				}
+				return nil
+			})
+			site := startRealm(t, Config{Realm: "site", Uplinks: []Uplink{hq.makeUplink()}}, nil)
+			site.appendRandom(100, 4000)
+			waitUntil(t, func() bool { return !hq.view.Load().Local.Eligible })
+
+			disk.SetHook(nil)
+			hq.waitForMirror(site)
+			waitUntil(t, func() bool { return hq.view.Load().Local.Eligible })
+		})
+	}
+}

@@ -2,9 +2,12 @@ package mirroring
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/kolvana/realmlog/internal/base/notify"
@@ -23,6 +26,8 @@ type Mirror struct {
 	cancelAttempt atomic.Pointer[context.CancelFunc]
 	// writeStart and syncStart are the starts of the write and the sync in progress, or nil.
 	writeStart, syncStart atomic.Pointer[time.Time]
+	// diskErrorTime is when an attempt last failed because of the local disk, or nil.
+	diskErrorTime atomic.Pointer[time.Time]
 }
 
 // writeStallTimeout is how long a write or a sync may take on a working disk.
@@ -34,6 +39,22 @@ func (s *Set) HasStalledWrite(now time.Time) bool {
 	return slices.ContainsFunc(s.List(), func(mirror *Mirror) bool {
 		return isOverdue(mirror.writeStart.Load()) || isOverdue(mirror.syncStart.Load())
 	})
+}
+
+// HasDiskError reports whether the local disk has just failed an attempt to extend a mirror, for another reason than a lack of space.
+func (s *Set) HasDiskError(now time.Time) bool {
+	return slices.ContainsFunc(s.List(), func(mirror *Mirror) bool {
+		errorTime := mirror.diskErrorTime.Load()
+		return errorTime != nil && now.Sub(*errorTime) < replica.MaxRetryDelay
+	})
+}
+
+// observeError takes the result of an attempt. The error of a source arrives as text, so an fs.PathError is local.
+func (m *Mirror) observeError(err error) {
+	m.set.store.ObserveWriteError(err)
+	if errors.As(err, new(*fs.PathError)) && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, fs.ErrNotExist) {
+		m.diskErrorTime.Store(new(time.Now()))
+	}
 }
 
 func (m *Mirror) interruptWriter() {

@@ -37,7 +37,7 @@ func (w *writer) runAttempt(ctx context.Context) {
 	w.requestSync()
 	w.set.config.RequestStep()
 	if err != nil {
-		w.set.store.ObserveWriteError(err)
+		w.observeError(err)
 		if notify.Sleep(ctx, replica.MaxRetryDelay) == nil {
 			slog.Warn("cannot open a mirror; retrying", "origin", w.Origin, "error", err)
 		}
@@ -57,7 +57,7 @@ func (w *writer) runAttempt(ctx context.Context) {
 	default:
 		<-ctx.Done()
 	}
-	w.set.store.ObserveWriteError(err)
+	w.observeError(err)
 	if ctx.Err() != nil {
 		return
 	}
