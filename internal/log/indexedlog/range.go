@@ -109,9 +109,14 @@ func (l *Log) narrowToTimes(query *index.Query, filter api.Filter) error {
 // seekTimeWithin is SeekTime clamped to first and last+1. It tests those ends
 // first, so that later pages and polls do not search the whole log.
 func (l *Log) seekTimeWithin(first, last api.Position, target time.Time) (api.Position, error) {
-	endsBefore, err := l.filterPositions([]api.Position{first, last}, eventlog.Headers, func(block *eventlog.Block, row int) bool {
-		return block.Event(row).Time.Before(target)
-	})
+	isBefore := func(block *eventlog.Block, row int) bool { return block.Event(row).Time.Before(target) }
+	// The archive may be unreachable, so the first local event is tested before any absent one.
+	if absentEnd, isAbsent := l.FindExtentEnd(first); isAbsent && absentEnd < last {
+		if earlier, err := l.filterPositions([]api.Position{absentEnd + 1}, eventlog.Headers, isBefore); err == nil && len(earlier) > 0 {
+			first = absentEnd + 1
+		}
+	}
+	endsBefore, err := l.filterPositions([]api.Position{first, last}, eventlog.Headers, isBefore)
 	switch {
 	case err == nil && len(endsBefore) == 0:
 		return first, nil

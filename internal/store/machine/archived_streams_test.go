@@ -2,6 +2,7 @@ package machine_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,4 +58,20 @@ func TestKnownIssueMirroredStreamWithoutEventsIsReadableAfterANewArchive(t *test
 		require.ErrorContains(t, err, "from the archive")
 	}
 	knownissue.ExpectFailure(t, err == nil, "only the lost prefix tells that a stream has no event, so builds with that site stop")
+}
+
+func TestReplaySinceALocalEventNeedsNoArchivedPrefix(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.site = machinetest.NewRealm(t, "site", 2300)
+	r.site.AppendEvents("later", 100)
+	r.mirrorAndDelete(1200)
+	r.restartWithEmptyStore(false)
+	r.objects.Intercept = func(_, key string, _ func() error) error { return errors.New("unreachable: " + key) }
+	local := r.Replay(api.ReadEventsRequest{Realm: "site", After: 2048, History: api.CurrentHistory})
+	since := local[len(local)-1].Time
+	expected := slices.DeleteFunc(slices.Clone(local), func(stored api.Event) bool { return stored.Time.Before(since) })
+	require.Less(t, len(expected), len(local))
+	require.Equal(t, expected, r.Replay(api.ReadEventsRequest{Realm: "site", Filter: api.Filter{Since: since}}))
+	_, err := r.View().ReadEvents(api.ReadEventsRequest{Realm: "site", Filter: api.Filter{Since: local[0].Time}})
+	require.ErrorContains(t, err, "from the archive", "deleted events may have that time too")
 }
