@@ -106,7 +106,7 @@ func New(config Config) (*Shipper, error) {
 		}
 	}
 	s.health.Shipper = s
-	s.store.SetUplink(store.Uplink{Call: s.callUplink, IsCarrier: s.isUplinkCarrier})
+	s.store.SetUplink(store.Uplink{Call: s.callUplink, IsCarrier: s.isUplinkCarrier, FindHistory: s.findLinkedHistory})
 	config.Peers.Handle(peerChannel, s.peers.servePeer)
 	if config.AcceptsLinks {
 		s.links.acceptLinks()
@@ -132,6 +132,14 @@ func (s *Shipper) Run(ctx context.Context) error {
 // RemoveMember removes the member name once no mirror depends on it, as in mirroring.Set.
 func (s *Shipper) RemoveMember(ctx context.Context, name string) error {
 	return s.mirrors.RemoveMember(ctx, name)
+}
+
+// findLinkedHistory implements machine.Config.FindLinkedHistory.
+func (s *Shipper) findLinkedHistory(origin string) api.HistoryID {
+	if connected, found := s.view.Load().MapConnectedLinks()[origin]; found && !connected.Degraded {
+		return connected.History
+	}
+	return 0
 }
 
 func (s *Shipper) requestStep() { notify.Signal(s.stepDue) }

@@ -22,6 +22,8 @@ const failurePauseFactor = 10
 
 // Uplink is the source of deleted events.
 type Uplink struct {
+	// FindHistory, unless nil, is machine.Config.FindLinkedHistory.
+	FindHistory func(origin string) api.HistoryID
 	// Call is machine.Config.CallUplink with a context.
 	Call func(ctx context.Context, request []byte) ([]byte, error)
 	// IsCarrier reports whether node has reported a link that it has dialed.
@@ -30,6 +32,13 @@ type Uplink struct {
 
 // SetUplink sets the source of deleted events.
 func (s *Store) SetUplink(uplink Uplink) { s.uplink.Store(&uplink) }
+
+func (s *Store) findLinkedHistory(origin string) api.HistoryID {
+	if uplink := s.uplink.Load(); uplink != nil && uplink.FindHistory != nil {
+		return uplink.FindHistory(origin)
+	}
+	return 0
+}
 
 func (s *Store) callUplink(request []byte) ([]byte, error) {
 	if uplink := s.uplink.Load(); uplink != nil {

@@ -157,7 +157,8 @@ func (s *Store) openComponents() (err error) {
 	s.machine, err = machine.Open(machine.Config{
 		FS: s.config.FS, Directory: s.buildPath(), Realm: s.config.Realm, Node: s.config.Node,
 		CallPeers: s.callPeers, IsStorageNode: s.isStorageNode, PaceRepair: s.paceRepair, Archive: s.archive, CallUplink: s.callUplink,
-		HasNoUplink: s.config.HasNoUplink, Resources: s.resources, Fetch: s.fetchFromPeers, OnChange: s.handleChange, BeforeDiscard: s.keepTruncated,
+		FindLinkedHistory: s.findLinkedHistory,
+		HasNoUplink:       s.config.HasNoUplink, Resources: s.resources, Fetch: s.fetchFromPeers, OnChange: s.handleChange, BeforeDiscard: s.keepTruncated,
 		IsConfirmed: func() bool { return s.consensus.Status().Confirmed },
 	})
 	if err != nil {

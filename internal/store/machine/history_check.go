@@ -20,6 +20,8 @@ type sharedPrefix struct {
 	isKnown bool
 	// canGrow is true if the mirror may yet receive events of the history beyond its readable end.
 	canGrow bool
+	// isAbsentAtOrigin is true if the history is unknown, although the mirror has every history of its linked origin.
+	isAbsentAtOrigin bool
 	// archive has the events of the history after end, unless it is empty.
 	archive string
 }
@@ -45,7 +47,21 @@ func (v *View) findSharedPrefixOf(found *source, id api.HistoryID) (sharedPrefix
 		}
 	}
 	shared.canGrow = !isInLog && found.name != v.machine.realm && (!shared.isKnown || found.committed == found.base)
+	if err == nil && shared.canGrow && !shared.isKnown {
+		shared.isAbsentAtOrigin, err = v.isAbsentAtOrigin(found, id)
+	}
 	return shared, err
+}
+
+// isAbsentAtOrigin reports whether found has reached the latest history of its linked origin without passing history id.
+// Without a link the origin may since have been restored, and have started that history.
+func (v *View) isAbsentAtOrigin(found *source, id api.HistoryID) (bool, error) {
+	if v.machine.config.FindLinkedHistory == nil {
+		return false, nil
+	}
+	linked := v.machine.config.FindLinkedHistory(found.name)
+	recorded, err := v.loadRecordedLineage(found, found.readable)
+	return err == nil && linked != 0 && recorded.Latest() == linked && recorded.FindEnd(history.RemoveBranch(id)) == 0, err
 }
 
 // newLostError reports that subject is beyond the prefix. The parameter last is its position, or 0 if that is unknown.
@@ -86,7 +102,7 @@ func (v *View) checkPosition(found *source, id api.HistoryID, position api.Posit
 		return err
 	}
 	shared, err := v.findSharedPrefixOf(found, id)
-	if err != nil || position <= shared.end || shared.canGrow && position > found.readable {
+	if err != nil || position <= shared.end || shared.canGrow && !shared.isAbsentAtOrigin && position > found.readable {
 		return err
 	}
 	if isStale && shared.canGrow && !shared.isKnown {
@@ -121,7 +137,7 @@ func (v *View) checkVersion(found *source, id api.HistoryID, stream string, vers
 		return found.newBehindError()
 	}
 	if shared.canGrow {
-		if isReplaced, err := found.hasVersion(stream, version, found.readable); !isReplaced {
+		if isReplaced, err := found.hasVersion(stream, version, found.readable); err != nil || !isReplaced && !shared.isAbsentAtOrigin {
 			return err
 		}
 		if isStale && !shared.isKnown {

@@ -41,6 +41,8 @@ type Config struct {
 	Archive *archive.Reader
 	// CallUplink, unless nil, returns the result of View.ServeUplinkRequest in a realm that mirrors this one.
 	CallUplink func(request []byte) ([]byte, error)
+	// FindLinkedHistory, unless nil, returns the latest history of origin if a working link reaches its majority, and otherwise 0.
+	FindLinkedHistory func(origin string) api.HistoryID
 	// HasNoUplink is true in a realm that dials no other. The exports of the realms that dial it do not apply to it.
 	HasNoUplink bool
 	// PaceRepair, unless nil, may block. It is called with the size of each piece that FillSegment copies.
