@@ -69,6 +69,9 @@ func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 		isNewArchive, err = s.archive.IsNewArchive(s.lifetime)
 		isMissing = !isNewArchive
 	}
+	addsToFile := func(point machine.RestorePoint) bool {
+		return point.MirrorCount() > 0 || file.Manifest.Floor().Position > 0
+	}
 	var later []machine.RestorePoint
 	for index := 0; err == nil && index < len(points); index++ {
 		var continues bool
@@ -93,7 +96,7 @@ func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 			err = point.CheckForkArchives(file.Manifest)
 		}
 		return source, cmp.Or(err, checkNoLaterPoint(points, point.Manifest))
-	case !file.IsFull && slices.ContainsFunc(points, func(point machine.RestorePoint) bool { return point.MirrorCount() > 0 }):
+	case !file.IsFull && slices.ContainsFunc(points, addsToFile):
 		// The chain hashes of the file decide whether this choice is right.
 		point := machine.ChooseLatestHistory(points)
 		if point.OwnMark.Position >= file.Manifest.OwnMark.Position {

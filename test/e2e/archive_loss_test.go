@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/node"
+	"github.com/kolvana/realmlog/internal/store"
 	"github.com/kolvana/realmlog/test/harness"
 )
 
@@ -161,4 +163,61 @@ func TestHealthNamesASiteWhoseDeletedEventsHeadquartersLacks(t *testing.T) {
 			return strings.Contains(problem.Message, "hq cannot copy the log of "+placedSite)
 		})
 	})
+}
+
+func TestRealmWithoutMirrorsKeepsItsArchivedEventsInARestoreOfItsOwnLog(t *testing.T) {
+	t.Parallel()
+	url, path := "file://"+t.TempDir(), filepath.Join(t.TempDir(), "hq.backup")
+	options := harness.Options{Shape: harness.Shape{HQNodes: 1}, ArchiveURL: url, ConfigureNode: func(config *node.Config) {
+		config.Retention.MaxBytes = store.MinRetentionBytes
+	}}
+	local := archiveFleet{restoreFleet: restoreFleet{t: t, Fleet: harness.Start(t, options)}, url: url}
+	local.deleteCurrentEvents("hq")
+	expected := formatEventLines(local.replay("hq-1", "hq"))
+	// No restore point gets the last event.
+	local.Stop("hq-1")
+	remount := local.unmountArchive()
+	local.Restart("hq-1")
+	local.appendEvents("hq", 1)
+	local.requireSuccess("hq", "backup", "--realm", "hq", path)
+	local.replaceAllDisks("hq")
+	remount()
+
+	require.True(t, local.runRestore("hq", path, "--yes").UsesArchive)
+	restored := formatEventLines(local.replay("hq-1", "hq"))
+	require.Greater(t, len(restored), len(expected)+1)
+	require.Equal(t, expected, restored[:len(expected)])
+	end := local.FetchStatus("hq-1").Position
+	local.WaitForStatus("hq-1", func(status api.Status) bool { return findStoredLog(status, "hq").ArchivedPosition >= end })
+}
+
+func TestHeadquartersArchivesAgainAfterARestoreOfALogWithoutItsDeletedPrefix(t *testing.T) {
+	t.Parallel()
+	for name, isArchiveLost := range map[string]bool{"intact archive": false, "new archive": true} {
+		t.Run(name, func(t *testing.T) {
+			local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
+			local.deleteCurrentEvents("hq")
+			expected, path := formatEventLines(local.replay("hq-1", "hq")), filepath.Join(t.TempDir(), "hq.backup")
+			local.requireSuccess("hq", "backup", "--realm", "hq", path)
+			local.appendEvents("hq", 1)
+			local.replaceAllDisks("hq")
+			if isArchiveLost {
+				local.unmountArchive()
+				require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
+			}
+			local.runRestore("hq", path, "--yes", "--ignore-copies", "*")
+			local.deleteCurrentEvents("hq")
+			results, err := local.NewClient("hq").Append(t.Context(), newNumberedAppend("hq/orders", 1))
+			require.NoError(t, err)
+			history := results[0].History.String()
+			local.replaceAllDisks("hq")
+			local.runRestore("hq", "--from-archive", local.url, "--history", history, "--yes", "--ignore-copies", "*")
+			if isArchiveLost {
+				_, err := newSingleAttemptClient(t, local.Fleet, "hq-1").ReadEvents(t.Context(), api.ReadEventsRequest{Realm: "hq"})
+				require.ErrorContains(t, err, "from the archive")
+			} else {
+				require.Equal(t, expected, formatEventLines(local.replay("hq-1", "hq"))[:len(expected)])
+			}
+		})
+	}
 }

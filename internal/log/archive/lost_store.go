@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"math"
 
 	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/objectstore"
 )
@@ -149,11 +151,52 @@ func (w *Writer) checkUploadsStored(ctx context.Context, uploads []*logUpload) e
 // refers to the lost catalog, so a read of those events fails, and succeeds again if those objects are ever copied back.
 func (u *logUpload) skipLostPrefix(ctx context.Context) error {
 	deleted := u.source.Deleted
-	if !u.isNewArchive || u.log.Catalog.End.Position > 0 || deleted.Position == 0 || deleted.Position > u.source.Inherited.End.Position ||
-		u.source.Events.IsLocal(eventlog.Range{First: 1, Last: deleted.Position}) {
+	switch {
+	case u.log.Catalog.End.Position > 0 || deleted.Position == 0 || u.source.Events.IsLocal(eventlog.Range{First: 1, Last: deleted.Position}):
 		return nil
+	case deleted.Position <= u.source.Inherited.End.Position && u.isNewArchive:
+		return u.startAfterLostCatalog(ctx, u.source.Inherited.lastKey)
+	case u.source.Inherited.End.Position == 0 && u.source.HasNoOtherSource:
+		return u.recoverUnrecordedPrefix(ctx)
 	}
-	lost := Entry{Key: u.source.Inherited.lastKey, level: lostCatalogLevel}
+	return nil
+}
+
+// recoverUnrecordedPrefix starts the catalog of a log that was restored without its deleted prefix and without its catalog.
+// It uses the segments of another history that has the prefix. If none has, a new archive starts after it.
+func (u *logUpload) recoverUnrecordedPrefix(ctx context.Context) error {
+	reader := u.config.Reader.WithEmptyCache(ctx)
+	points, searchErr := reader.ListPoints(u.config.Realm)
+	for _, point := range points {
+		catalog := FindLog(point.Logs, u.source.Name).Catalog
+		if catalog.End.Position < u.source.Deleted.Position {
+			continue
+		}
+		segment, err := reader.FindSegment(catalog, u.source.Deleted.Position)
+		if err == nil && segment.End.Position < u.source.End.Position {
+			var boundary event.Mark
+			if boundary, err = u.source.Events.FindBlockBoundary(segment.End.Position); err == nil && boundary == segment.End {
+				u.log.Catalog, u.log.pieces, u.scan.last = Catalog{End: segment.End, lastKey: segment.Key}, nil, segment.End.Position
+				return nil
+			}
+		}
+		if !isLost(err) {
+			searchErr = cmp.Or(searchErr, err)
+		}
+	}
+	if searchErr != nil {
+		return searchErr
+	}
+	isNewArchive, err := reader.IsNewArchive(ctx)
+	if !isNewArchive {
+		return cmp.Or(err, ErrMissing)
+	}
+	return u.startAfterLostCatalog(ctx, u.directory+segmentsDirectory+"unknown")
+}
+
+func (u *logUpload) startAfterLostCatalog(ctx context.Context, lostKey string) error {
+	deleted := u.source.Deleted
+	lost := Entry{Key: lostKey, level: lostCatalogLevel}
 	lost.End = deleted
 	key := fmt.Sprintf("%s%s-%s-1-%d.lost", u.directory, u.findEpoch().formatSegmentPrefix(u.committed.sequence+1), u.source.Name, deleted.Position)
 	if err := u.createObject(ctx, key+pageSuffix, encodePage([]Entry{lost})); err != nil {

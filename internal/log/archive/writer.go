@@ -50,6 +50,8 @@ type Source struct {
 	Inherited Catalog
 	// Deleted ends the prefix that only the objects of Inherited must have.
 	Deleted event.Mark
+	// HasNoOtherSource means that no other realm supplies that prefix if Inherited lacks it.
+	HasNoOtherSource bool
 }
 
 // Snapshot is one committed state of a realm.

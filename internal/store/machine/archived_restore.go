@@ -211,7 +211,7 @@ func (m Manifest) WithOwnEnd(later Manifest) Manifest {
 
 // NewUnrelatedPointError refuses a backup without mirrors that neither precedes nor continues the restore point.
 func NewUnrelatedPointError() error {
-	return api.Errorf(api.CodeFailedPrecondition, "the archive has mirrors, and this source has none and does not continue its restore point; use --from-archive, or pass --ignore-copies '*'")
+	return api.Errorf(api.CodeFailedPrecondition, "the archive has mirrors or deleted events that this source lacks, and the source does not continue its restore point; use --from-archive, or pass --ignore-copies '*'")
 }
 
 // ContinueRestorePoint follows AddRestorePoint. The function readBlocks passes it the blocks of a backup with a longer own log. Sites resend what its other logs add.
