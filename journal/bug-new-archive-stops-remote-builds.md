@@ -1,13 +1,17 @@
-# After a new archive, builds between headquarters and a site stop (open)
+# After a new archive, builds between headquarters and a site stopped
 
 **Found by** an independent model tester.
 
 **Symptom.** Headquarters had deleted part of a site's mirror, lost its archive, started a new one and restarted. Wants for new partitions across the two realms then failed or stayed `pending`.
-After [the fix for stream reads](bug-new-archive-hides-new-streams.md), one run of the tester's script showed that a want of headquarters for a site's partition is served.
-The site's want for a partition of headquarters still stays `pending`, and a want of headquarters with an input from the site still gets 503.
+[The fix for stream reads](bug-new-archive-hides-new-streams.md) repaired only a want of headquarters for a site's partition.
 
-**Cause** (by reading). The stream of a new partition or want has no event yet. Its head lookup reaches the lost prefix, which might have one, so it is `unavailable`.
+**Cause.** The stream of a new partition or want has no event yet. Its head lookup reaches the lost prefix, which might have one, so it is `unavailable`. So were the site's `$realm` stream and the events that the import cursors name.
 
-**Fix.** None was attempted yet. Treating the lost prefix as empty would give wrong answers about streams that it had.
+**Fix.** The store still refuses those reads, because an empty answer could be wrong. But it now says that the events were lost, which an outage does not, and does not retry them.
+The scheduler imports the messages after its cursor, counts such a request as not delivered, and such a partition as a missing input, for which it asks the owner.
+If the owner answers with an instance from the lost prefix, the want fails and names the remedy, a taint. Otherwise the two realms would exchange wants without end.
 
-**Test.** `TestKnownIssueMirroredStreamWithoutEventsIsReadableAfterANewArchive` shows that lookup; it runs no build.
+**Tests.** `TestBuildsContinueAfterTheLostPrefixOfAMirror`, `TestAuditOfARestoredSiteSkipsTheLostPrefixOfItsMirror` and `TestOnlyANewArchiveReportsAStreamWithoutLocalEventsAsLost`. The tester's script passes on real processes.
+
+**Cost.** Copied-back objects are noticed up to 10 s later. A message or invalidation that was lost before its import is missed, or stops that site's imports if a later one exists.
+The lost job catalog of a trusted realm also stops them, until it applies a job.

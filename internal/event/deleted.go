@@ -23,3 +23,9 @@ func IsDeleted(err error) bool {
 	code := api.CodeOf(err)
 	return code == api.CodeEventsDeleted || code == api.CodeUnavailable && strings.HasPrefix(api.AsError(err, code).Message, deletedMessagePrefix)
 }
+
+// LostMessage is part of the error of a read that needs events which only a lost archive had.
+const LostMessage = "the events were lost with the previous archive"
+
+// IsLost reports whether err has LostMessage. Such a read fails until an operator copies the old objects back.
+func IsLost(err error) bool { return err != nil && strings.Contains(err.Error(), LostMessage) }

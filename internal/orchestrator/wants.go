@@ -73,6 +73,9 @@ func (q *query) addOwnerProgress(want *api.Want) error {
 	if err == nil && isDelivered {
 		imported, _, err = describeWant(q, partition.Realm(want.Partition), location.ID)
 	}
+	if model.IsLost(err) {
+		return nil // The jobs and workers of the owner are unknown, but its answer will end the want.
+	}
 	if isAbsent(err) || err == nil && !isDelivered {
 		want.PendingDelivery = true
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/consensus"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -18,7 +19,7 @@ const retryInterval = 250 * time.Millisecond
 // ctx is done or a non-zero timeout has passed. It returns the last error of operation.
 func (s *Store) retryWhileBlocked(ctx context.Context, timeout time.Duration, operation func() error) error {
 	err := operation()
-	if !machine.IsBlocked(err) {
+	if !machine.IsBlocked(err) || timeout > 0 && event.IsLost(err) {
 		return err
 	}
 	var expired <-chan time.Time

@@ -39,7 +39,9 @@ type Reader struct {
 	// readAheadSlots is nil without ReaderConfig.ReadsAhead.
 	readAheadSlots *semaphore.Weighted
 	// tasks has the cacheKey of each running task of startTask.
-	tasks         sync.Map
+	tasks sync.Map
+	// lostPages has a lostPage for each key that loadLostPage has not found.
+	lostPages     sync.Map
 	maxCacheBytes int64
 
 	// mutex guards the fields below.
@@ -161,7 +163,11 @@ func (r *Reader) loadPage(segmentKey string) ([]Entry, error) {
 func (r *Reader) FindSegment(catalog Catalog, position api.Position) (Entry, error) {
 	found := Entry{Key: catalog.lastKey, level: math.MaxUint8}
 	for found.level > 0 {
-		page, err := r.loadPage(found.Key)
+		load := r.loadPage
+		if found.level == lostCatalogLevel {
+			load = r.loadLostPage
+		}
+		page, err := load(found.Key)
 		if err != nil {
 			return Entry{}, err
 		}

@@ -64,7 +64,7 @@ func (r Reader) SkipOutdatedPartitions(imports map[string]ImportCursor, topology
 // isMirrorBehind reports whether the mirror lacks the event of imported, and does not show that its origin has lost that event.
 func (r Reader) isMirrorBehind(imported ImportCursor, mirror api.MirrorStatus) (bool, error) {
 	if last, _, err := r.ReadEvent(imported.Stream, imported.Version); err != nil || last.Version == imported.Version {
-		return false, IgnoreDeleted(err)
+		return false, IgnoreLost(IgnoreDeleted(err))
 	}
 	origin, _ := api.SplitStream(imported.Stream)
 	_, history, err := r.ReadImportCursor(HistoryStream(origin), api.StreamEnd)

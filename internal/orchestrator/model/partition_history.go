@@ -3,10 +3,10 @@ package model
 import "github.com/kolvana/realmlog/api"
 
 // IsUnreadable reports whether err says that this realm has no copy of a stream: its name
-// is invalid, its realm is not mirrored, or that realm does not export it.
+// is invalid, its realm is not mirrored, that realm does not export it, or its events are lost.
 func IsUnreadable(err error) bool {
 	code := api.CodeOf(err)
-	return code == api.CodeInvalidArgument || code == api.CodeUnknownRealm || IsNotExported(err)
+	return code == api.CodeInvalidArgument || code == api.CodeUnknownRealm || IsNotExported(err) || IsLost(err)
 }
 
 // readLastRecord returns the last record of the run of instance. Its recordedState is api.PartitionMissing if there is none.

@@ -53,7 +53,7 @@ func (r Reader) LocateRequest(request Request) (Location, error) {
 		location.Stream = request.Kind.Stream(owner, location.ID)
 		first, found, err := r.ReadEvent(location.Stream, 0)
 		if !found {
-			return location, err
+			return location, IgnoreLost(err)
 		}
 		location.IsDelivered = true
 		recorded, err := Decode[struct {

@@ -107,8 +107,8 @@ func (r *Resolution) readInputs(readHead HeadReader, inputs []string) error {
 		}
 		head, err := readHead(input)
 		switch {
-		case IsNotExported(err):
-			// A want makes the owner export it.
+		case IsNotExported(err) || IsLost(err):
+			// A want makes the owner export it, or build it.
 			r.Missing = append(r.Missing, input)
 		case err != nil:
 			return err

@@ -86,15 +86,18 @@ func (s *Scheduler) readUnimported(stream string) (api.StreamPage, error) {
 	request := api.ReadStreamRequest{Stream: stream, Limit: maxImportEvents}
 	if imported, found := s.state.Imports[stream]; found {
 		_, current, err := s.environment.Reader.ReadImportCursor(stream, imported.Version)
-		if current == nil {
+		switch {
+		case model.IsLost(err):
+			// The mirror keeps a deleted prefix only if the current history shares it.
+			request.From, request.History = new(imported.Version+1), api.CurrentHistory
+		case current == nil:
 			return api.StreamPage{}, err
-		}
-		// Imports are idempotent, so another history is read from its start.
-		if !isOtherHistory(*current, imported) {
+		case !isOtherHistory(*current, imported):
+			// Imports are idempotent, so another history is read from its start.
 			request.From, request.History = new(imported.Version+1), current.History
 		}
 	}
-	return s.environment.Reader.ReadPage(request)
+	return s.environment.Reader.ReadPastLostPrefix(request)
 }
 
 // isOtherHistory reports whether current, whose version is at most that of imported, shows that the

@@ -41,6 +41,7 @@ type audit struct {
 func (s *Scheduler) auditHistory(key model.Key, origin string) (hasEnded bool, err error) {
 	_, history, err := s.environment.Reader.ReadImportCursor(model.HistoryStream(origin), api.StreamEnd)
 	if history == nil {
+		err = model.IgnoreLost(err)
 		return err == nil, err
 	}
 	if s.state.Imports[history.Stream].Equal(*history) {
@@ -171,6 +172,8 @@ func (s *Scheduler) listLostInstances(origin string, inputs []model.Input) (lost
 		switch record, err := s.environment.Reader.ReadPartitionAt(input.Partition, input.Version); {
 		case model.IsNotExported(err):
 			hidden, exportErr = append(hidden, input.Partition), err
+		case model.IsLost(err):
+			// The mirror keeps a deleted prefix only if both histories share it.
 		case err != nil && api.CodeOf(err) != api.CodeInvalidArgument:
 			return nil, false, err
 		case !record.IsInstance(input.RunID):

@@ -122,7 +122,7 @@ func (s *Scheduler) recordAppliedTaints(key model.Key, owner string, taints []*m
 			return err
 		}
 		last, _, err := s.environment.Reader.ReadEvent(location.Stream, api.StreamEnd)
-		if err != nil {
+		if model.IgnoreLost(err) != nil {
 			return err
 		}
 		if !location.IsDelivered || !last.Seal {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
@@ -49,15 +49,17 @@ func TestMirroredStreamWithLocalEventsIsReadableWithoutTheArchivedPrefix(t *test
 	}
 }
 
-// A want for a new partition of a site first reads that partition's stream in the mirror, which has no event yet.
-func TestKnownIssueMirroredStreamWithoutEventsIsReadableAfterANewArchive(t *testing.T) {
-	r := newArchivedRealm(t)
-	r.restartWithEmptyStore(true)
-	_, err := r.View().ReadStream(api.ReadStreamRequest{Stream: "site/empty"})
-	if err != nil {
-		require.ErrorContains(t, err, "from the archive")
+// Builds continue past a lost prefix, but must wait out an outage.
+func TestOnlyANewArchiveReportsAStreamWithoutLocalEventsAsLost(t *testing.T) {
+	for name, isNewArchive := range map[string]bool{"new archive": true, "outage": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newArchivedRealm(t)
+			r.restartWithEmptyStore(isNewArchive)
+			_, err := r.View().ReadStream(api.ReadStreamRequest{Stream: "site/empty"})
+			require.ErrorContains(t, err, "from the archive")
+			require.Equal(t, isNewArchive, event.IsLost(err))
+		})
 	}
-	knownissue.ExpectFailure(t, err == nil, "only the lost prefix tells that a stream has no event, so builds with that site stop")
 }
 
 func TestReplaySinceALocalEventNeedsNoArchivedPrefix(t *testing.T) {

@@ -1,0 +1,94 @@
+package orchestrator
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
+)
+
+// lostPrefixStore has lost the events of its mirror of the site up to lostEnd, as after a new archive.
+type lostPrefixStore struct {
+	api.Store
+	lostEnd api.Position
+	// laterStream stands for one with an event after lostEnd.
+	laterStream string
+}
+
+var errLostPrefix = api.Errorf(api.CodeUnavailable, "cannot read log site.0 from the archive: %s", event.LostMessage)
+
+func (s lostPrefixStore) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	if partition.Realm(request.Stream) != "site" || request.Stream == s.laterStream {
+		return s.Store.ReadStream(ctx, request)
+	}
+	if head, _ := s.Store.ReadStream(ctx, api.ReadStreamRequest{Stream: request.Stream, Backward: true, Limit: 1}); len(head.Events) == 0 || s.isLost(head.Events[0]) {
+		return api.StreamPage{}, errLostPrefix
+	}
+	page, err := s.Store.ReadStream(ctx, request)
+	if slices.ContainsFunc(page.Events, s.isLost) {
+		return api.StreamPage{}, errLostPrefix
+	}
+	return page, err
+}
+
+func (s lostPrefixStore) isLost(stored api.Event) bool { return stored.Position <= s.lostEnd }
+
+func (s lostPrefixStore) ListStreams(ctx context.Context, request api.ListStreamsRequest) (api.StreamList, error) {
+	if partition.Realm(request.Prefix) == "site" {
+		return api.StreamList{}, errLostPrefix
+	}
+	return s.Store.ListStreams(ctx, request)
+}
+
+func TestBuildsContinueAfterTheLostPrefixOfAMirror(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		site.applyJobs(newJob("weather/{n}"))
+		hq.applyJobs(newJob("prices/{n}"), newJob("report/{n}/{name}", "@site/weather/{n}"))
+		hq.build("hq/report/old/a")
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/weather/old"})
+		hq.requireIdle()
+		hq.settings.Store = lostPrefixStore{hq.store, call(t, site.store.ReadEvents, api.ReadEventsRequest{Realm: "site", Backward: true, Limit: 1}).Events[0].Position, ""}
+		hq.restartNode()
+		requireOutcome := func(requester *testRealm, name string, expected api.WantState) api.Want {
+			id := requester.createWant(name)
+			advanceTime(time.Minute)
+			want := requester.getWant(id)
+			require.Equal(t, expected, want.State, name)
+			return want
+		}
+		requireOutcome(site, "hq/prices/new", api.WantSatisfied)
+		requireOutcome(hq, "site/weather/wanted", api.WantSatisfied)
+		requireOutcome(hq, "hq/report/new/a", api.WantSatisfied)
+		requireOutcome(hq, "hq/report/old/a", api.WantSatisfied)
+
+		requireRefusal(t, hq.GetPartition, api.PartitionRequest{Partition: "site/weather/old"}, api.CodeUnavailable, event.LostMessage)
+		require.Contains(t, requireOutcome(hq, "hq/report/old/b", api.WantFailed).Message, "taint it to build it again")
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "site/weather/old"})
+		hq.requireIdle()
+		for _, name := range []string{"hq/report/old/a", "hq/report/old/b"} {
+			require.Equal(t, site.getPartition("site/weather/old").RunID, hq.getPartition(name).Inputs[0].RunID)
+		}
+	})
+}
+
+func TestAuditOfARestoredSiteSkipsTheLostPrefixOfItsMirror(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		site.applyJobs(newJob("weather"))
+		hq.applyJobs(newJob("prices"), newJob("report", "@site/weather"))
+		hq.build("hq/report")
+		advanceTime(time.Second)
+		hq.settings.Store = lostPrefixStore{hq.store, call(t, site.store.ReadEvents, api.ReadEventsRequest{Realm: "site", Backward: true, Limit: 1}).Events[0].Position, "site/$realm"}
+		fleet.restoreRealm(site, site.store.CreateBackup())
+		id := site.createWant("hq/prices")
+		advanceTime(time.Minute)
+		require.Equal(t, api.WantSatisfied, site.getWant(id).State)
+		hq.requireRunCount("hq/report", 1)
+	})
+}
