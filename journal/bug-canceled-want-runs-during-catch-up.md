@@ -22,10 +22,16 @@ because it would otherwise hold an imported backfill for a whole cut.
 That is a margin and no proof: the link's protocol has no report that is known to follow the stall.
 That first held a want through the next cut, if the origin had reported later events within the 3 s, as another independent model tester showed.
 After 30 s without contact, the bound now returns to the end at the import (`TestWantThatHadItsWholeBacklogRunsDuringTheNextCut`).
-So a canceled want still runs if it overtakes the report after a stall, and a cut then interrupts the catch-up.
+That let a canceled want run if it overtook the report after a stall, and a cut then interrupted the catch-up. The bound now returns only after a new link or 30 s without contact, when the first report is current.
+A first version took `connected` in the status for that. It passed its unit test and failed on real processes, because a stalled link also counts as not connected. The scheduler now compares the links' serials.
 
-**Tests.** `TestCanceledWantGetsNoRunAfterAChangeOfLeaderDuringTheCatchUp`, `TestNewLeaderOfACutOffSiteDelaysNoImportedBackfill`, `TestCanceledWantGetsNoRunIfItOvertakesTheReportOfItsBacklog`,
+**A change of leader during a second cut** forgot the bound. An imported want or backfill now records the origin's end if the mirror has not reached it. An earlier release ignores the field.
+
+**Still open.** An end that a later report has raised is not recorded, so a stall, a cut and a change of leader together still run the want (`TestKnownIssueCanceledWantGetsNoRunAfterAStallACutAndAChangeOfLeader`).
+
+**Tests.** `TestCanceledRequestGetsNoRunAfterAChangeOfLeaderDuringASecondCut`, `TestCanceledWantGetsNoRunIfACutFollowsAStall`, `TestWantThatHadItsWholeBacklogAfterAShortCutRunsDuringTheNextOne`,
+`TestCanceledWantGetsNoRunAfterAChangeOfLeaderDuringTheCatchUp`, `TestNewLeaderOfACutOffSiteDelaysNoImportedBackfill`, `TestCanceledWantGetsNoRunIfItOvertakesTheReportOfItsBacklog`,
 `TestCanceledWantGetsNoRunIfItsCutHasInterruptedTheCatchUpOfAnother`, `TestCanceledWantGetsNoRunIfTheLinkHealsWithinAPoll`, `TestCanceledWantGetsNoRunAfterAnImportWithAnUnknownOutcome`,
 `TestWantThatWasCanceledDuringACutGetsNoRunDuringTheCatchUp`, `TestWantThatAwaitsItsBacklogDelaysNoLaterTaint` and `TestCanceledWantGetsNoRunBehindPagesOfInvalidations`.
 
-**Cost.** Wants wait for a catch-up, and until the next heal if that is interrupted. A want from a cut starts 3 s later. A change of leader ends the wait if the origin is also out of contact.
+**Cost.** Wants wait for a catch-up, and until the next heal if that is interrupted. A want from a cut starts 3 s later. After a stall, it also waits for what the origin has appended in those 3 s. The wait ends if the origin is retired.

@@ -122,8 +122,8 @@ func (n *node) openComponents() (err error) {
 		Leadership: n.readLeadership, Now: n.store.Consensus().Now,
 		HeartbeatInterval: config.Builds.HeartbeatInterval, LeaseTimeout: config.Builds.LeaseTimeout,
 		TrustedRealms: config.Builds.TrustedRealms, AreExported: n.shipper.ArePartitionsExported, ReadBuildState: n.store.ReadBuildState, ReadListStart: n.store.ReadListStart,
-		HidesLineage: n.shipper.HidesLineage,
-		FS:           &n.environment.disk, Directory: filepath.Join(config.DataDirectory, "builds"), DeclareOrigin: n.shipper.DeclareOrigin,
+		HidesLineage: n.shipper.HidesLineage, MapLinkSerials: n.shipper.MapLinkSerials,
+		FS: &n.environment.disk, Directory: filepath.Join(config.DataDirectory, "builds"), DeclareOrigin: n.shipper.DeclareOrigin,
 	})
 	n.connectAPIs()
 	return nil

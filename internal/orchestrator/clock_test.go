@@ -552,3 +552,21 @@ func TestRandomClockErrorsOfTwoRealmsLeaveNoInputEarly(t *testing.T) {
 		})
 	}
 }
+
+func TestLateWantIsSatisfiedByAnInstanceThatWasBuiltWhileTheClockWasAhead(t *testing.T) {
+	runWithSteppedClock(t, func(t *testing.T, site *testRealm, clock *steppedClock) {
+		site.applyJobs(newJob("a"))
+		site.startWorker("w", 1)
+		clock.setOffset(time.Hour)
+		built := site.build("site/a")
+		clock.setOffset(0)
+		advanceTime(time.Second)
+		hq := startRealm(t, "hq")
+		isLinkUp := linkRealms(hq, site)
+		isLinkUp.Store(false)
+		id := call(t, hq.CreateWant, api.CreateWantRequest{Partition: "site/a", TTL: api.Duration(time.Minute)}).ID
+		advanceTime(2 * time.Minute)
+		isLinkUp.Store(true)
+		require.Equal(t, built.RunID, hq.awaitWant(id, api.WantSatisfied).RunID)
+	})
+}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
-	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -22,26 +21,6 @@ func TestKnownIssueTaintIsAppliedAfterASealOfTheInvalidationsThatThePreviousRele
 		site.appendJSON("taint/t", model.TypeTaintCreated, `{"partition":"site/a"}`)
 		advanceTime(time.Minute)
 		knownissue.ExpectFailure(t, site.getPartition("site/a").RunID != built.RunID, "other realms would not learn of the taint")
-	})
-}
-
-func TestKnownIssueCanceledWantGetsNoRunAfterAChangeOfLeaderDuringASecondCut(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		hq, prefix := startRealm(t, "hq"), buildtest.NewStore(t, "hq", time.Now)
-		site.store.AddMirror("hq", true)
-		hq.store.AddMirror("site", true)
-		site.applyJobs(newJob("a"))
-		site.startWorker("w", 1)
-		id := hq.createWant("site/a")
-		prefix.Restore(t, hq.store.CreateBackup())
-		call(t, hq.CancelWant, api.CancelRequest{ID: id})
-		site.store.RecordContact(hq.store)
-		site.store.UpdateMirror(t, prefix)
-		advanceTime(time.Minute)
-		require.Empty(t, site.readRuns())
-		site.restartNode()
-		advanceTime(time.Minute)
-		knownissue.ExpectFailure(t, len(site.readRuns()) == 0, "the log does not say which imported wants wait for a backlog")
 	})
 }
 
@@ -108,26 +87,12 @@ func TestKnownIssueFirstEventOfARealmKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAh
 	})
 }
 
-func TestKnownIssueCanceledWantGetsNoRunIfACutFollowsAStall(t *testing.T) {
+func TestKnownIssueCanceledWantGetsNoRunAfterAStallACutAndAChangeOfLeader(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		hq, prefix := startRealm(t, "hq"), buildtest.NewStore(t, "hq", time.Now)
-		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
-		site.applyJobs(newJob("a"))
-		site.startWorker("w", 1)
-		advanceTime(time.Second)
-		isLinkUp.Store(false)
-		id := hq.createWant("site/a")
-		prefix.Restore(t, hq.store.CreateBackup())
-		call(t, hq.CancelWant, api.CancelRequest{ID: id})
-		advanceTime(3 * time.Second)
-		site.store.UpdateMirror(t, prefix)
-		site.store.RecordContact(prefix)
-		advanceTime(1500 * time.Millisecond)
-		site.store.RecordContact(hq.store)
+		site.interruptCatchUpAfterAStall()
+		require.Empty(t, site.readRuns())
+		site.restartNode()
 		advanceTime(time.Minute)
-		knownissue.ExpectFailure(t, len(site.readRuns()) == 0, "the site cannot tell whether the reported backlog preceded the want's arrival")
-		isLinkUp.Store(true)
-		site.requireIdle()
-		hq.requireIdle()
+		knownissue.ExpectFailure(t, len(site.readRuns()) == 0, "the log has only the end that was known at the import")
 	})
 }

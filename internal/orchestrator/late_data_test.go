@@ -238,8 +238,8 @@ func TestSearchForLateEventsReadsOnlyTheSourcesAndResumesAfterARestart(t *testin
 }
 
 func TestRestartAfterAPassAmongTheAppendsReadsOnlyTheUnrecordedEventsAgain(t *testing.T) {
-	// A pass records its position once that is 256 past the recorded one. Each iteration appends two events.
-	for passIndex, repeatedCount := range map[int]int{1: 0, 1500: 0, 2870: 0, 2880: 120, 2999: 1} {
+	// A pass records its position once that is 16 past the recorded one, or after 5 s. Each iteration appends two events.
+	for passIndex, repeatedCount := range map[int]int{1: 0, 1500: 0, 2870: 0, 2880: 0, 2999: 1} {
 		t.Run(fmt.Sprint(passIndex), func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 				store := &sourceStore{Store: site.store}
@@ -280,5 +280,39 @@ func TestSourcePrefixWithItsRealmIsRefused(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 		job := newSourceJob("rollup/{hour}", api.JobSource{StreamPrefix: "site/sensor/{hour}/"})
 		requireRefusal(t, site.ApplyJobs, api.ApplyJobsRequest{Jobs: []api.Job{job}}, api.CodeInvalidArgument, "must not start with the realm")
+	})
+}
+
+// deletingStore refuses the replays of the site's sources that start before deletedEnd, as retention does at a cut-off site.
+type deletingStore struct {
+	api.Store
+	deletedEnd api.Cursor
+}
+
+func (s deletingStore) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	if request.Filter.StreamPrefix == "site/sensor/" && request.After < s.deletedEnd {
+		return api.EventPage{}, api.Errorf(api.CodeEventsDeleted, "the events up to cursor %d are deleted", s.deletedEnd)
+	}
+	return s.Store.ReadEvents(ctx, request)
+}
+
+func TestNewLeaderNeedsNoSourceEventThatWasExaminedLongAgo(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(hourlyRollupJob, newJob("prices"), newJob("invoice", "prices"))
+		site.startWorker("w", 1)
+		for range 2 {
+			site.appendReading("sensor/1/a", "{}")
+			advanceTime(time.Second)
+		}
+		lastSourceCursor := call(t, site.store.ReadEvents, api.ReadEventsRequest{Realm: "site", Filter: api.Filter{StreamPrefix: "site/sensor/"}, Backward: true, Limit: 1}).Events[0].Cursor
+		advanceTime(10 * time.Second)
+		eventCount := site.countEvents()
+		advanceTime(time.Minute)
+		require.Equal(t, eventCount, site.countEvents(), "an idle realm appends nothing")
+		site.settings.Store = deletingStore{site.store, lastSourceCursor}
+		site.restartNode()
+		id := site.createWant("site/invoice")
+		advanceTime(time.Minute)
+		require.Equal(t, api.WantSatisfied, site.getWant(id).State)
 	})
 }

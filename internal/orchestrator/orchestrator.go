@@ -47,6 +47,8 @@ type Config struct {
 	// AreExported and HidesLineage are as in scheduler.Environment.
 	AreExported  func(realm string, partitions []string) (bool, error)
 	HidesLineage func(realms []string, partition string) (bool, error)
+	// MapLinkSerials returns model.Topology.LinkSerials. It may be nil.
+	MapLinkSerials func() map[string]uint64
 	// DeclareOrigin makes the node list origin among its mirrors before that has connected. It may be nil.
 	DeclareOrigin func(origin string)
 	// ReadBuildState returns the last position that retention has deleted, and the encoded model.Checkpoint of that prefix. It may be nil.
@@ -227,7 +229,16 @@ func (o *Orchestrator) newEnvironment(ctx context.Context) scheduler.Environment
 		ListStreams: func(request api.ListStreamsRequest) (api.StreamList, error) {
 			return guardRead(&o.readGuard, request.Prefix, func() (api.StreamList, error) { return o.config.Store.ListStreams(ctx, request) })
 		},
-		ReadTopology: func() (model.Topology, error) { return o.readStaleTopology(ctx) },
+		ReadTopology: func() (model.Topology, error) {
+			// The serials are read first, so that the status has the report with which each of those links has started.
+			var serials map[string]uint64
+			if o.config.MapLinkSerials != nil {
+				serials = o.config.MapLinkSerials()
+			}
+			topology, err := o.readStaleTopology(ctx)
+			topology.LinkSerials = serials
+			return topology, err
+		},
 	}
 }
 

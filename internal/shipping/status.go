@@ -186,6 +186,17 @@ func (s *Shipper) Links() []api.LinkStatus {
 	return statuses
 }
 
+// MapLinkSerials returns the highest plan.LinkID.Serial of the open links to each realm, including stalled ones.
+func (s *Shipper) MapLinkSerials() map[string]uint64 {
+	serials := make(map[string]uint64)
+	for carried := range s.view.Load().Links() {
+		if carried.Open {
+			serials[carried.Realm] = max(serials[carried.Realm], carried.Serial)
+		}
+	}
+	return serials
+}
+
 // SetReachability fills in the Reachable and Serving fields of members.
 func (s *Shipper) SetReachability(members []api.Member) {
 	view := s.view.Load()

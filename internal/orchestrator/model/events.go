@@ -152,6 +152,8 @@ type WantCreated struct {
 	DiscoveredInputs []string `json:"discovered_inputs,omitempty"`
 	// RequestedAt is the Request.Time of an imported want.
 	RequestedAt time.Time `json:"requested_at,omitzero"`
+	// BacklogEnd is the end of the requester's log at the import, if the mirror had not reached it.
+	BacklogEnd api.Position `json:"backlog_end,omitempty"`
 }
 
 // WantDeadlinePassed says that the TTL of a want for another realm has ended on the requester's clock. It is in the want's
@@ -301,6 +303,8 @@ type BackfillCreated struct {
 	MaxActive int    `json:"max_active,omitempty"`
 	// RequestedAt is the Request.Time of an imported backfill.
 	RequestedAt time.Time `json:"requested_at,omitzero"`
+	// BacklogEnd is as in WantCreated.
+	BacklogEnd api.Position `json:"backlog_end,omitempty"`
 }
 
 // BackfillProgress counts the wants of a backfill.

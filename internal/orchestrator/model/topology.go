@@ -13,6 +13,8 @@ type Topology struct {
 	Mirrored, Relayed []string
 	// Closed are the retired ones among Relayed. A retired realm that is connected still answers.
 	Closed []string
+	// LinkSerials has, by realm with an open link, a number that differs from that of the link which it replaced. It may be nil.
+	LinkSerials map[string]uint64
 	// Unindexed are those whose index is behind, so that a read of their streams would wait.
 	Unindexed []string
 	// Statuses is keyed by mirrored realm.

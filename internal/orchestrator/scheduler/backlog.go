@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -27,6 +28,11 @@ type backlog struct {
 	// sampled is an end that the origin has reported. imported is the last one up to which every message
 	// is imported, so later messages are younger. lastGrowth is the last one that an event followed without a cut.
 	sampled, imported, lastGrowth contactSample
+
+	// linkSerial is that of the last poll. followsCut is true from a change of the link, or a long time without contact, until the backlog is imported.
+	// A new link starts with a current report; one that survives a stall does not.
+	linkSerial uint64
+	followsCut bool
 }
 
 // backlogBound applies to the wants that are imported after statePosition, and before that of the next bound.
@@ -39,29 +45,72 @@ type backlogBound struct {
 	// isSourcePositionOutdated is true if a message arrived after the status had been read. The next poll's status includes it.
 	isSourcePositionOutdated bool
 	// reportDeadline is the monotonic time until which sourcePosition stays outdated. Those reports can have events that
-	// follow the import, so without contact the bound returns to firstSourcePosition, which is the first of them.
+	// follow the import, so without contact the bound returns to firstSourcePosition, which is the first of them that follows a cut, or 0.
 	reportDeadline      time.Duration
 	firstSourcePosition api.Position
 	// isInherited marks the bound for the wants that an earlier scheduler has imported.
 	isInherited bool
 }
 
-// inheritBacklogs is called at each poll, before updateBacklog. A new scheduler does not know which imported wants were waiting,
-// so all wait for a catch-up that is in progress. That ends with the contact, because a cut-off realm must keep building.
+// getBacklogEnd returns the model.WantCreated.BacklogEnd for a request of origin that is imported now.
+func (s *Scheduler) getBacklogEnd(origin string) api.Position {
+	if mirror := s.topology.Statuses[origin]; mirror.Position < mirror.SourcePosition {
+		return mirror.SourcePosition
+	}
+	return 0
+}
+
+// inheritBacklogs is called at each poll, before updateBacklog. A new scheduler has the bounds that the log records. It does not know which of them a later
+// report has raised, so all imported wants also wait for a catch-up that is in progress. That ends with the contact, because a cut-off realm must keep building.
 func (s *Scheduler) inheritBacklogs() {
+	var recorded map[string][]backlogBound
 	for _, origin := range s.topology.Mirrored {
 		mirror, current := s.topology.Statuses[origin], s.backlogs[origin]
 		isInContact := s.isInContact(mirror)
+		if current == nil {
+			current = &backlog{}
+			s.backlogs[origin] = current
+			if isInContact && mirror.Position < mirror.SourcePosition {
+				current.bounds = []backlogBound{{sourcePosition: mirror.SourcePosition, isInherited: true}}
+			}
+			if recorded == nil {
+				recorded = s.listRecordedBounds()
+			}
+			for _, bound := range recorded[origin] {
+				current.addBound(bound)
+			}
+		}
 		switch {
-		case current == nil && isInContact && mirror.Position < mirror.SourcePosition:
-			s.backlogs[origin] = &backlog{bounds: []backlogBound{{sourcePosition: mirror.SourcePosition, isInherited: true}}}
-		case current == nil:
-			s.backlogs[origin] = &backlog{}
+		case s.topology.IsClosed(origin):
+			current.bounds = nil
+			s.releaseDelayedWants(current)
 		case !isInContact && len(current.bounds) > 0 && current.bounds[0].isInherited:
 			current.bounds = current.bounds[1:]
 			s.releaseDelayedWants(current)
 		}
+		serial := s.topology.LinkSerials[origin]
+		current.followsCut, current.linkSerial = current.followsCut || !isInContact || serial != current.linkSerial, serial
 	}
+}
+
+// listRecordedBounds returns, by origin and oldest first, the bounds of the open wants and backfills.
+func (s *Scheduler) listRecordedBounds() map[string][]backlogBound {
+	bounds := make(map[string][]backlogBound)
+	addRequest := func(request model.Header, backlogEnd api.Position) {
+		if origin, _, isImported := model.SplitImportedID(request.ID); isImported && backlogEnd > 0 {
+			bounds[origin] = append(bounds[origin], backlogBound{statePosition: request.Position - 1, sourcePosition: backlogEnd})
+		}
+	}
+	for _, want := range s.state.Wants {
+		addRequest(want.Header, want.BacklogEnd)
+	}
+	for _, backfill := range s.state.Backfills {
+		addRequest(backfill.Header, backfill.BacklogEnd)
+	}
+	for _, originBounds := range bounds {
+		slices.SortFunc(originBounds, func(first, second backlogBound) int { return cmp.Compare(first.statePosition, second.statePosition) })
+	}
+	return bounds
 }
 
 func (s *Scheduler) releaseDelayedWants(current *backlog) {
@@ -85,6 +134,9 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 	if current.removeReachedBounds(mirror, messages, s.environment.Monotonic, s.isInContact(mirror)) {
 		s.releaseDelayedWants(current)
 	}
+	if len(messages.Events) == 0 && mirror.Position >= mirror.SourcePosition && s.isInContact(mirror) {
+		current.followsCut = false
+	}
 	if len(messages.Events) > 0 {
 		bound := backlogBound{statePosition: s.state.Position, sourcePosition: mirror.SourcePosition}
 		bound.isSourcePositionOutdated = mirror.SourcePosition < messages.Events[len(messages.Events)-1].Position
@@ -99,11 +151,14 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 func (b *backlog) removeReachedBounds(mirror api.MirrorStatus, messages api.StreamPage, now time.Duration, isInContact bool) (found bool) {
 	for index := range b.bounds {
 		bound := &b.bounds[index]
-		if bound.isSourcePositionOutdated || mirror.SourcePosition < bound.sourcePosition {
+		// The log of the origin is shorter after its restore. Without contact, a node that has restarted knows only the end of the mirror.
+		if bound.isSourcePositionOutdated || isInContact && mirror.SourcePosition < bound.sourcePosition {
 			bound.sourcePosition, bound.isSourcePositionOutdated = mirror.SourcePosition, now < bound.reportDeadline
 		}
-		bound.firstSourcePosition = cmp.Or(bound.firstSourcePosition, bound.sourcePosition)
-		if bound.reportDeadline > 0 && !isInContact {
+		if b.followsCut && isInContact && now < bound.reportDeadline {
+			bound.firstSourcePosition = cmp.Or(bound.firstSourcePosition, bound.sourcePosition)
+		}
+		if bound.firstSourcePosition > 0 && !isInContact {
 			bound.sourcePosition = min(bound.sourcePosition, bound.firstSourcePosition)
 		}
 		if !bound.isSourcePositionOutdated && mirror.Position >= bound.sourcePosition {

@@ -33,7 +33,7 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event, refusal s
 		message.Taint.Instances, message.Taint.RequestedAt = nil, event.Time
 		_, err = s.createOnce(batch, newRequest(model.KindTaint, message.Taint.Partition), func(id string) { s.admitTaint(batch, id, *message.Taint, refusal) })
 	case message.Backfill != nil:
-		message.Backfill.RequestedAt = event.Time
+		message.Backfill.RequestedAt, message.Backfill.BacklogEnd = event.Time, s.getBacklogEnd(origin)
 		_, err = s.createOnce(batch, newRequest(model.KindBackfill, message.Backfill.Partition), func(id string) { s.admitBackfill(batch, id, *message.Backfill) })
 	case message.CancelWant != nil:
 		err = s.importWantCancel(batch, origin, message)
@@ -119,6 +119,12 @@ func (s *Scheduler) importWantOutcome(batch *model.Batch, origin, id string, out
 			return err
 		}
 	}
+	if answer.State == api.WantSatisfied && want.Source == model.SourceInput {
+		// The record precedes the answer, so a further want would not make it readable.
+		if _, err := s.environment.Reader.ReadPartition(want.Partition); model.IsLost(err) {
+			answer = &model.WantOutcome{State: api.WantFailed, Message: "its record was lost with an archive; taint it to build it again"}
+		}
+	}
 	batch.EndWant(id, *answer)
 	return nil
 }
@@ -163,7 +169,7 @@ func (s *Scheduler) describeOverload(kind model.Kind, id string) string {
 
 func (s *Scheduler) convertRemoteWant(origin string, requested model.WantCreated, requestedAt time.Time) model.WantCreated {
 	created := model.WantCreated{Partition: requested.Partition, Source: model.SourceRemote, Priority: requested.Priority, InheritedRank: requested.InheritedRank}
-	created.RequestedAt = requestedAt
+	created.RequestedAt, created.BacklogEnd = requestedAt, s.getBacklogEnd(origin)
 	if requested.TTL > 0 {
 		created.ExpiresAt = s.environment.RealmTime.Add(time.Duration(requested.TTL) - s.estimateAge(origin, requestedAt))
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
@@ -18,8 +19,11 @@ const (
 	// maxRoundSourceEvents and maxRoundStaleChecks bound the events and the partitions that one round reads.
 	maxRoundSourceEvents = 2048
 	maxRoundStaleChecks  = 256
-	// maxUnrecordedPositions bounds what the next scheduler reads again, and keeps that ahead of retention.
+	// maxUnrecordedPositions bounds what the next scheduler reads again.
 	maxUnrecordedPositions = 256
+	// The other two limits apply after a source event, which retention must not delete first. That takes a segment of 16 MiB.
+	maxUnrecordedSourcePositions = 16
+	maxUnrecordedAge             = 5 * time.Second
 )
 
 var staleSearchKey = model.Key{Kind: model.KindStale, Name: "search"}
@@ -38,6 +42,8 @@ type staleSearch struct {
 	checks  []staleCheck
 	// startPosition is that of the State at the start of the current pass.
 	startPosition api.Position
+	// recordDeadline is the monotonic time by which positions are recorded. It is 0 unless a source event has been read since the last record.
+	recordDeadline time.Duration
 	// hasUncommittedStep is true from the start of a step until its decision, if any, has committed.
 	hasUncommittedStep bool
 }
@@ -131,6 +137,7 @@ func (s *Scheduler) readSourceEvents() error {
 		search.cursors[prefix] = page.Cursor
 		if len(page.Events) > 0 {
 			search.positions[prefix] = page.Events[len(page.Events)-1].Position
+			search.recordDeadline = cmp.Or(search.recordDeadline, s.environment.Monotonic+maxUnrecordedAge)
 		}
 		eventCount += len(page.Events) + readCost
 		if page.End {
@@ -301,8 +308,14 @@ func (s *Scheduler) markStale(batch *model.Batch, name string, stale model.Parti
 }
 
 func (s *Scheduler) recordSourcePositions(batch *model.Batch) {
+	isDue := s.search.recordDeadline > 0 && s.environment.Monotonic >= s.search.recordDeadline
+	limit := api.Position(maxUnrecordedPositions)
+	if s.search.recordDeadline > 0 {
+		limit = maxUnrecordedSourcePositions
+	}
 	for prefix, recorded := range s.state.SourcePositions {
-		if s.search.positions[prefix] >= recorded+maxUnrecordedPositions {
+		if isDue || s.search.positions[prefix] >= recorded+limit {
+			s.search.recordDeadline = 0
 			batch.Add(model.ScanStream(s.state.Realm), api.AnyVersion, model.TypeSourcesScanned, model.SourcesScanned{Positions: s.search.positions})
 			return
 		}

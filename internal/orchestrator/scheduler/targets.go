@@ -135,7 +135,9 @@ func (s *Scheduler) expireWants(name string, overdue []*model.Want) error {
 	}
 	for _, want := range overdue {
 		outcome := model.WantOutcome{State: api.WantExpired, Message: "the partition was not built within the want's ttl"}
-		isInTime := usableEnd > 0 && !head.Time.After(want.ExpiresAt)
+		// After a step back of the clock, a commit time that is still ahead says nothing about the deadline.
+		isCommitTimeAhead := head.Time.Sub(s.environment.RealmTime) > api.ClockTolerance
+		isInTime := usableEnd > 0 && (!head.Time.After(want.ExpiresAt) || isCommitTimeAhead && head.Position < want.Position)
 		if isInTime && want.Position >= usableEnd && usableEnd > s.searchedPosition && s.isSearchActive() {
 			continue // The search for late events decides between the two outcomes.
 		}

@@ -1,0 +1,163 @@
+package orchestrator
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+// linkStatusStore can hide what the node knew of that realm before a restart.
+type linkStatusStore struct {
+	api.Store
+	hasLostContact, isRetired atomic.Bool
+}
+
+func (s *linkStatusStore) Status(ctx context.Context) (api.Status, error) {
+	status, err := s.Store.Status(ctx)
+	if s.hasLostContact.Load() {
+		position := status.Mirrors[0].Position
+		status.Mirrors = []api.MirrorStatus{{Realm: "hq", Position: position, SourcePosition: position, Retired: s.isRetired.Load()}}
+	}
+	if s.isRetired.Load() {
+		status.Links = nil
+	}
+	return status, err
+}
+
+func TestCanceledRequestGetsNoRunAfterAChangeOfLeaderDuringASecondCut(t *testing.T) {
+	for _, variant := range []string{"want", "backfill", "want without a contact", "want of a retired realm"} {
+		t.Run(variant, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+				hq, prefix := startRealm(t, "hq"), buildtest.NewStore(t, "hq", time.Now)
+				site.store.AddMirror("hq", true)
+				hq.mirrorRealm(site, true, nil)
+				store := &linkStatusStore{Store: site.store}
+				site.settings.Store = store
+				site.restartNode()
+				site.applyJobs(newJob("a/{n}"))
+				site.startWorker("w", 1)
+				if variant == "backfill" {
+					id := call(t, hq.CreateBackfill, api.CreateBackfillRequest{Partition: "site/a/{1..3}"}).ID
+					prefix.Restore(t, hq.store.CreateBackup())
+					call(t, hq.CancelBackfill, api.CancelRequest{ID: id})
+				} else {
+					id := hq.createWant("site/a/1")
+					prefix.Restore(t, hq.store.CreateBackup())
+					call(t, hq.CancelWant, api.CancelRequest{ID: id})
+				}
+				site.store.RecordContact(hq.store)
+				site.store.UpdateMirror(t, prefix)
+				advanceTime(time.Minute)
+				require.Empty(t, site.readRuns())
+				site.stopNode()
+				store.hasLostContact.Store(variant != "want" && variant != "backfill")
+				site.startNode()
+				advanceTime(time.Minute)
+				require.Empty(t, site.readRuns())
+				site.build("site/a/local")
+
+				if variant == "want of a retired realm" {
+					store.isRetired.Store(true)
+					site.requireIdle()
+					site.requireRunCount("site/a/1", 1)
+					return
+				}
+				store.hasLostContact.Store(false)
+				site.mirrorWithContact(hq, nil)
+				site.requireIdle()
+				hq.requireIdle()
+				require.Len(t, site.readRuns(), 1)
+			})
+		})
+	}
+}
+
+func TestWantRunsOnceANewLeaderHasItsBacklog(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, prefix := startRealm(t, "hq"), buildtest.NewStore(t, "hq", time.Now)
+		site.store.AddMirror("hq", true)
+		hq.store.AddMirror("site", true)
+		site.applyJobs(newJob("a"))
+		id := hq.createWant("site/a")
+		prefix.Restore(t, hq.store.CreateBackup())
+		hq.appendReading("backlog", "{}")
+		site.store.RecordContact(hq.store)
+		site.store.UpdateMirror(t, prefix)
+		advanceTime(time.Second)
+		site.store.UpdateMirror(t, hq.store)
+		site.store.RecordContact(hq.store)
+		advanceTime(time.Minute)
+		site.restartNode()
+		site.startWorker("w", 1)
+		site.awaitWant(model.ImportedID("hq", id), api.WantSatisfied)
+	})
+}
+
+// interruptCatchUpAfterAStall ships a want of hq ahead of the report of its cancel, and then cuts the link for a minute.
+func (r *testRealm) interruptCatchUpAfterAStall() (hq *testRealm, isLinkUp *atomic.Bool) {
+	t, prefix := r.t, buildtest.NewStore(r.t, "hq", time.Now)
+	hq = startRealm(t, "hq")
+	isLinkUp = linkRealmsWithoutContactInCuts(hq, r)
+	r.applyJobs(newJob("a"))
+	r.startWorker("w", 1)
+	advanceTime(time.Second)
+	isLinkUp.Store(false)
+	id := hq.createWant("site/a")
+	prefix.Restore(t, hq.store.CreateBackup())
+	call(t, hq.CancelWant, api.CancelRequest{ID: id})
+	advanceTime(3 * time.Second)
+	r.store.UpdateMirror(t, prefix)
+	r.store.RecordContact(prefix)
+	advanceTime(1500 * time.Millisecond)
+	r.store.RecordContact(hq.store)
+	advanceTime(time.Minute)
+	return hq, isLinkUp
+}
+
+func TestCanceledWantGetsNoRunIfACutFollowsAStall(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, isLinkUp := site.interruptCatchUpAfterAStall()
+		require.Empty(t, site.readRuns())
+		isLinkUp.Store(true)
+		site.requireIdle()
+		hq.requireIdle()
+	})
+}
+
+func TestWantThatHadItsWholeBacklogAfterAShortCutRunsDuringTheNextOne(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq := startRealm(t, "hq")
+		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
+		var serial atomic.Uint64
+		site.settings.MapLinkSerials = func() map[string]uint64 { return map[string]uint64{"hq": serial.Load()} }
+		site.restartNode()
+		setLinkState := func(isUp bool, duration time.Duration) {
+			if isUp {
+				// The handshake reports the end of the log.
+				site.store.RecordContact(hq.store)
+				serial.Add(1)
+			}
+			isLinkUp.Store(isUp)
+			advanceTime(duration)
+		}
+		site.applyJobs(newJob("a"))
+		site.startWorker("w", 1)
+		setLinkState(true, time.Second)
+		setLinkState(false, 0)
+		id := hq.createWant("site/a")
+		advanceTime(4 * time.Second)
+		setLinkState(true, 2*time.Second)
+		setLinkState(false, 0)
+		hq.appendReading("reported but not shipped", "{}")
+		site.store.RecordContact(hq.store)
+		advanceTime(time.Minute)
+		require.Equal(t, api.WantSatisfied, site.getWant(model.ImportedID("hq", id)).State)
+	})
+}
