@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,4 +66,31 @@ func TestTaintWithoutRebuildLeavesAFailedConsumer(t *testing.T) {
 		require.Len(t, site.readRuns(), runCount)
 		require.Equal(t, api.PartitionFailed, site.getPartition("site/b").State)
 	})
+}
+
+func TestWantDoesNotFailByARunThatPrecedesItsSourceEvent(t *testing.T) {
+	for _, workerCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(workerCount), func(t *testing.T) {
+			runInVirtualTime(t, func(_ *testing.T, site *testRealm) {
+				job := hourlyRollupJob
+				job.MaxAttempts = 1
+				site.applyJobs(job)
+				for index := range workerCount {
+					site.startWorker(fmt.Sprint("w", index), 1)
+				}
+				site.setBehavior(func(*model.RunScheduled) (time.Duration, model.RunOutcome) {
+					return 10 * time.Second, model.NewRunFailure(model.ReasonExitStatus, "the reading is wrong")
+				})
+				earlierID := site.createWant("site/rollup/1")
+				advanceTime(5 * time.Second)
+				site.setJobDuration(time.Second)
+				site.appendReading("sensor/1/corrected", "{}")
+				laterID := site.createWant("site/rollup/1")
+				site.awaitWant(earlierID, api.WantFailed)
+				site.awaitWant(laterID, api.WantSatisfied)
+				site.requireIdle()
+				site.requireRunCount("site/rollup/1", 2)
+			})
+		})
+	}
 }

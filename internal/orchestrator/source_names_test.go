@@ -41,3 +41,17 @@ func TestSourceThatNamesNoPartitionStopsNoSearchForLateEvents(t *testing.T) {
 		})
 	}
 }
+
+func TestLateEventIsFoundIfAValueContainsTheSeparatorOfItsSegment(t *testing.T) {
+	for _, timeField := range []string{"", "time"} {
+		t.Run(timeField, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+				site.applyJobs(newSourceJob("rollup/{bay}-{day}", api.JobSource{StreamPrefix: "sensor/{bay}-{day}/", TimeField: timeField}))
+				site.startWorker("w", 1)
+				outdated := site.build("site/rollup/bay-2-2027-01-08")
+				site.appendReading("sensor/bay-2-2027-01-08/temperature", `{"time":"2027-01-08"}`)
+				require.NotEqual(t, outdated.RunID, site.build("site/rollup/bay-2-2027-01-08").RunID)
+			})
+		})
+	}
+}

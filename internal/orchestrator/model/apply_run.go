@@ -140,6 +140,15 @@ func (s *State) retryOrFail(target *Target, run *Run, outcome RunOutcome, endedA
 	}
 	message := FormatMessage("attempt %d, the last, failed in run %s: %s", run.Attempt, run.ID, outcome.Message)
 	failure := WantOutcome{State: api.WantFailed, RunID: run.ID, Message: message}
+	// A want must reflect the source events that precede it. One that follows the start of run therefore gets attempts of its own.
+	index := slices.IndexFunc(target.Wants, func(want *Want) bool { return want.Position > run.Position && want.NeedsCurrentInstance() })
+	if index >= 0 && len(run.Job.Sources) > 0 {
+		laterWants := slices.Clone(target.Wants[index:])
+		target.Wants = target.Wants[:index]
+		s.decideTarget(run.Partition, failure)
+		s.ensureTarget(run.Partition).Wants = laterWants
+		return
+	}
 	if run.Job.MaxAttempts == 1 && s.hasUntriedWorker(target, &run.Job, run.Worker) {
 		target.DeferredFailure = &DeferredFailure{Outcome: failure, Worker: run.Worker, Job: run.Job}
 		return

@@ -173,7 +173,8 @@ func (s *Scheduler) listSourceChecks(job *model.Job, source *jobspec.Source, eve
 		_, streamName := api.SplitStream(event.Stream)
 		for _, values := range source.MatchStream(streamName) {
 			for _, name := range s.listEventPartitions(job, source, values, event, isExpanded) {
-				if key := cmp.Or(name, fmt.Sprint(values)); !isListed[key] {
+				// Several splits of a segment can give one name, and checkPartition accepts only that of the job's pattern.
+				if key := fmt.Sprint(name, values); !isListed[key] {
 					isListed[key] = true
 					checks = append(checks, staleCheck{job: job, partition: name, values: values, stream: event.Stream, position: event.Position})
 				}
