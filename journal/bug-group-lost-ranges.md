@@ -39,3 +39,9 @@ Cost: a program that always passes the same ID must pass the new one after a fur
 That request, and the realm's state, are the same as after a single restore. The only answer that is always right is "from position 1". It was rejected:
 every ordinary restore would then make each stopped member discard all its results, which it cannot rebuild once retention has deleted events.
 The refusal now states its assumption. `TestKnownIssueMemberThatJoinsAfterASecondRestoreLearnsAllLostEvents` shows it.
+
+## Still open: the loss of another realm
+
+A tester showed that a stopped member is not told about a site's fork once another member has reset the group. The history of a join is that of the group's realm, and the reset removes the only other trace.
+No fix was built. The group would have to keep the ranges of past resets, which earlier members drop from their snapshots, and a join would have to name the last reset that it knows.
+Tokens from `LoadTokens` are checked against every realm. `TestKnownIssueStoppedMemberLearnsTheLossOfAnotherRealmAfterAReset` shows it.

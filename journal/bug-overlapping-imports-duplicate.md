@@ -63,6 +63,8 @@ Cost: 100 KB per node. Without a read grant, a file whose stream has other write
 ## Still open
 
 - Without a read grant, an import cannot skip the events of other writers. After three conflicts it drops the condition, because a refusal would stop such importers for good.
-- A copy that is shorter than an imported file cannot derive that file's IDs, so it counts as another file. No grant or order changes that.
+- A copy that is shorter than an imported file cannot derive that file's IDs, so it counts as another file. A tester showed that this needs no concurrency.
+  With a read grant, the import could look for a derived ID with the anchor's index and data. That was not built: another host's file with an equal line at that index would be refused for good,
+  and a file without an earlier part gives the search no bound.
 
-The known-issue test in `internal/cli/importer` has an import without a condition.
+The known-issue tests in `internal/cli/importer` have an import without a condition, and an older copy.

@@ -24,7 +24,7 @@ type Options struct {
 	api.GroupSettings
 	// MemberName starts the member's ID, and need not be unique. The default is the host name.
 	MemberName string
-	// History is the Member.History of the application's last run. After a restore, the join is then refused with all that this application has lost.
+	// History is the Member.History of the application's last run. After a restore of the connected realm, the join is then refused with the range that this application has lost there.
 	// To create the group in a restored realm, which may have lost all its records, it must be the new history, or api.CurrentHistory for a name that has never been used.
 	History api.HistoryID
 	// Wait continues with live events. Without it, ReadPages ends once the member has its share of the shards and has read them to the head.

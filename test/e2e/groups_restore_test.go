@@ -196,3 +196,26 @@ func TestKnownIssueMemberThatJoinsAfterASecondRestoreLearnsAllLostEvents(t *test
 	f := startRepeatedRestore(t)
 	knownissue.ExpectFailure(t, f.joinGroup(http.StatusConflict, 0).Error.Lost.First <= f.lost.Position, "a join without a history is the same request as after a single restore")
 }
+
+func TestKnownIssueStoppedMemberLearnsTheLossOfAnotherRealmAfterAReset(t *testing.T) {
+	local := startRestoreFleet(t, 1)
+	local.forkSite()
+	store := local.NewClient("hq")
+	stopped, err := client.JoinGroup(t.Context(), store, "model", client.GroupOptions{})
+	require.NoError(t, err)
+	for page, err := range stopped.ReadPages(t.Context()) {
+		require.NoError(t, err)
+		stopped.Acknowledge(page.Events[len(page.Events)-1])
+	}
+	require.NoError(t, stopped.Close())
+	local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
+	local.requireMirrored("hq", "site-01")
+	local.requireFailure("failed_precondition", "hq", "replay", "--group", "model")
+	local.requireSuccess("hq", "group", "reset", "model", "--to", "saved", "--yes")
+
+	restarted, err := client.JoinGroup(t.Context(), store, "model", client.GroupOptions{History: stopped.History()})
+	if err == nil {
+		require.NoError(t, restarted.Close())
+	}
+	knownissue.ExpectFailure(t, api.CodeOf(err) == api.CodeFailedPrecondition, "the history of a join is that of the group's realm, which a fork of a mirror does not change")
+}
