@@ -19,4 +19,4 @@ record it ended the node, which NFS and thin volumes can cause. And a failed del
 - A boot writes the last WAL record again, because its sync may have failed. That needs space on a copy-on-write filesystem
   (`TestKnownIssueNodeDoesNotStartOnAFullCopyOnWriteFilesystem`).
 
-`statfs` shows no user or group quota, so the node then behaves as on a completely full disk, without the reserve before it. No change was tried for that.
+`statfs` shows no user or group quota, so the node then behaves as on a completely full disk, without the reserve before it. No change was tried for that (`TestKnownIssueReserveCountsTheRestOfAQuota`).

@@ -10,7 +10,7 @@ Independent model testers found three symptoms on real processes.
 Deletion needed it beyond the released prefix, and the skip to that prefix keeps the earlier files.
 
 **Fix.** After `ErrMirrorBehind`, a full node repeats a client's read or an upload with `View.WithRemoteMirrors`. That uses an empty log in memory,
-whose locator asks the peers for the committed chain hash. Transfers, backups, the status and the state machine still see only the local copy.
+whose locator asks the peers for the committed chain hash. A backup without `--stale` does too (`TestFullNodeBacksUpAMirrorThroughItsPeers`); it used to fail. Transfers, the status and the state machine still see only the local copy.
 `dropPrefix` deletes what precedes a skip, also below the floor of a site's mirror.
 
 | Rejected | Reason |
@@ -25,3 +25,6 @@ As a check, the random simulations ran once with every read and upload forced th
 and `TestFullNodeDeletesFilesThatWereReleasedWhileItWasCutOff` fail without the fix.
 
 **Cost.** Such a page crosses the network, including the part that the node has. No format changes.
+
+**Open.** A stale read gets the local prefix, which does not grow (`TestKnownIssueStaleReadOfAFullNodeFollowsItsPeers`). That was left alone: a stale read must also work without peers,
+so asking them first would delay it exactly when it is needed. Such a node reports itself as not ready, which is true of its mirrors.

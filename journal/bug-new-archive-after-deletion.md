@@ -12,6 +12,9 @@ and works again if the objects are copied back. A catalog that starts later was 
 
 The realm ignores an upload whose catalog is shorter than the recorded one. So a segment now also ends where that catalog did; a quiet log would otherwise have blocked all others.
 
+A tester then found that a node could delete a released prefix while the new archive had only its first batch, after which no upload succeeded. A new epoch now drops such a catalog and starts after the prefix.
+Skipping every released prefix at once was rejected, because it gives up events that the nodes still have. `TestNewArchiveContinuesAfterADeletionDuringItsFirstUpload` fails without that. The dropped segments stay as orphans.
+
 **Tests.** `TestNewArchiveStartsAfterADeletion`, and `TestNewArchiveContinuesAfterTheEventsThatWereLostWithThePreviousOne` on real processes, with a restore from the new archive.
 
 **Cost.** Such a log gets no stream tables, so a lookup asks each later segment. A stream without a later event is `unavailable`, because the lost part may have it. `verify` keeps reporting the loss.

@@ -9,7 +9,7 @@ even one whose only event was local. A warm cache hid it.
 An unfiltered mirror has none, so that lookup went down to position 1.
 
 **Fix.** `readCoverage` first asks `isFilteredUpTo`, which takes the answer for the archived prefix from the replicated state.
-The other callers of `export.Log.IsFiltered` (relays, fork resolution, restores) are unchanged and can still need the archive.
+`export.Log.IsFiltered` itself now [does the same](bug-site-returns-after-new-archive.md).
 
 **Tests.** `TestMirroredStreamWithLocalEventsIsReadableWithoutTheArchivedPrefix` fails without the fix. The tester's script passes on real processes, for a new archive and for an outage.
 

@@ -48,9 +48,31 @@ func NewLog(realm string, events *indexedlog.Log) *Log {
 	return &Log{realm: realm, events: events, runs: map[string]run{}}
 }
 
+// ArchivedPrefix is an indexedlog.Locator that reads a prefix of its log from an archive.
+type ArchivedPrefix interface {
+	// FindUnfilteredEnd returns, without I/O, a position up to which the log has no placeholder, or 0.
+	FindUnfilteredEnd() api.Position
+}
+
 // IsFiltered reports whether the log lacks an event up to position limit.
 func (l *Log) IsFiltered(limit api.Position) (bool, error) {
-	return l.hasStream(event.PlaceholderStream, limit)
+	var unfilteredEnd api.Position
+	if archived, isArchived := l.events.Locator().(ArchivedPrefix); isArchived {
+		unfilteredEnd = archived.FindUnfilteredEnd()
+	}
+	if unfilteredEnd == 0 {
+		return l.hasStream(event.PlaceholderStream, limit)
+	}
+	// The lookup of a stream that does not exist would need the archive.
+	request := indexedlog.RangeRequest{First: unfilteredEnd + 1, Last: limit, MaxEvents: 1, Filter: api.Filter{StreamPrefix: event.PlaceholderStream}}
+	for request.First <= request.Last {
+		page, err := l.events.ReadRange(request)
+		if err != nil || page.Done || len(page.Events) > 0 {
+			return len(page.Events) > 0, err
+		}
+		request.First = page.Next
+	}
+	return false, nil
 }
 
 func (l *Log) newReader(limit api.Position) model.Reader {

@@ -56,7 +56,7 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 			return err
 		})
 	} else {
-		err = s.readOnce(ctx, false, plan)
+		err = s.readCommitted(ctx, false, plan)
 	}
 	if err != nil {
 		return s.convertError(ctx, err)

@@ -221,3 +221,19 @@ func TestHeadquartersArchivesAgainAfterARestoreOfALogWithoutItsDeletedPrefix(t *
 		})
 	}
 }
+
+func TestSiteThatIsInitializedAgainShipsAfterANewArchive(t *testing.T) {
+	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
+	local.deleteCurrentEvents(placedSite)
+	local.waitUntilWithinBudget()
+	local.Stop("hq-1")
+	local.unmountArchive()
+	require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
+	local.Restart("hq-1")
+	local.replaceAllDisks(placedSite)
+	local.requireSuccess(placedSite, "init")
+	local.appendEvents(placedSite, 10)
+	local.WaitForStatus("hq-1", reportsFork)
+	local.requireSuccess("hq", "fork", "resolve", placedSite, "--yes")
+	local.requireMirrored("hq", placedSite)
+}

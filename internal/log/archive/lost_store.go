@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
+	"slices"
 
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
@@ -144,6 +145,14 @@ func (w *Writer) checkUploadsStored(ctx context.Context, uploads []*logUpload) e
 			}
 		}
 		return nil
+	})
+}
+
+// endsInLostPrefix reports whether a new archive cannot continue log, because the node has since deleted the next events. It must then skip that prefix.
+func endsInLostPrefix(log Log, sources []Source) bool {
+	return slices.ContainsFunc(sources, func(source Source) bool {
+		rest := eventlog.Range{First: max(1, log.Catalog.End.Position), Last: source.Deleted.Position}
+		return source.Name == log.Name && rest.First < rest.Last && rest.Last <= source.Inherited.End.Position && !source.Events.IsLocal(rest)
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/kolvana/realmlog/internal/log/transfer"
 	"github.com/kolvana/realmlog/internal/shipping/replica"
 	"github.com/kolvana/realmlog/internal/store"
+	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
 // MaxWindowBytes covers 50 Mbit/s at 600 ms, and bounds the memory of a link's transfer.
@@ -89,8 +90,8 @@ func (w *writer) fetchFromLink(ctx context.Context, attempt replica.Attempt) (st
 		return nil, err
 	}
 	err = transfer.Fetch(ctx, conn, attempt.LogName(), w.newSink(attempt), w.completeOptions(ctx, attempt, background.CatchUp, options))
-	if event.IsDeleted(err) {
-		// The source ends within the deleted prefix of the mirror.
+	if event.IsDeleted(err) || errors.Is(err, machine.ErrMirrorBehind) {
+		// The source ends within the deleted prefix of the mirror, which the archive may not supply.
 		if position, _ := w.set.store.View().FindReplacedPosition(w.Origin, conn.Lineage); position > 0 {
 			err = &transfer.ForkError{Local: attempt.Origin.Watermark, Remote: event.Mark{Position: position}}
 		}

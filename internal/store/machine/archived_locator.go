@@ -130,6 +130,14 @@ func (l *mirrorLocator) describeDeletedPrefix() ArchivedLog {
 	return l.machine.View().ArchivedLog(history.LogName())
 }
 
+// FindUnfilteredEnd implements export.ArchivedPrefix.
+func (l *mirrorLocator) FindUnfilteredEnd() api.Position {
+	if archived := l.describeDeletedPrefix(); !archived.IsFiltered {
+		return archived.Mark.Position
+	}
+	return 0
+}
+
 // extendLineage returns the lineage up to limit, given the one up to knownEnd. It reads only later positions.
 func extendLineage(log *indexedlog.Log, realm string, known Lineage, knownEnd, limit api.Position) (Lineage, error) {
 	lineage := slices.DeleteFunc(slices.Clone(known), func(incarnation Incarnation) bool { return incarnation.Parent.Position >= limit })

@@ -3,12 +3,15 @@ package machine_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/export"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
@@ -76,4 +79,87 @@ func TestReplaySinceALocalEventNeedsNoArchivedPrefix(t *testing.T) {
 	require.Equal(t, expected, r.Replay(api.ReadEventsRequest{Realm: "site", Filter: api.Filter{Since: since}}))
 	_, err := r.View().ReadEvents(api.ReadEventsRequest{Realm: "site", Filter: api.Filter{Since: local[0].Time}})
 	require.ErrorContains(t, err, "from the archive", "deleted events may have that time too")
+}
+
+func TestMirrorIsKnownToBeUnfilteredWithoutTheArchivedPrefix(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.restartWithEmptyStore(false)
+	r.Mirror(r.site, 1300)
+	require.NoError(t, r.View().CheckRestorable("site"))
+
+	placeholder := api.Event{NewEvent: api.NewEvent{Type: event.PlaceholderStream}, Stream: event.PlaceholderStream, Position: 1301, Time: r.site.View().CommitTime(), EndsAppend: true}
+	log, err := r.MirrorLog("site")
+	require.NoError(t, err)
+	require.NoError(t, log.Append([]api.Event{placeholder}))
+	isFiltered, err := export.NewLog("site", log).IsFiltered(placeholder.Position)
+	require.NoError(t, err)
+	require.True(t, isFiltered)
+}
+
+func TestKnownIssueMirrorIsRelayedWithoutTheArchivedPrefix(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.restartWithEmptyStore(false)
+	mirror, err := r.View().OpenSnapshot("site")
+	require.NoError(t, err)
+	access := export.Access{Remote: "other-site", ExpectsPolicy: func() bool { return false }}
+	if _, err = mirror.NewFilter(access, nil, event.Mark{}).FindVerbatimEnd(mirror.End); err != nil {
+		require.ErrorContains(t, err, "from the archive")
+	}
+	knownissue.ExpectFailure(t, err == nil, "only the archive tells whether the origin has restricted its exports")
+}
+
+func TestNewArchiveContinuesAfterADeletionDuringItsFirstUpload(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.Mirror(r.site, 4000)
+	r.Commit(r.uploadView())
+	r.Commit(machine.EncodeRelease("site.0", r.View().ArchivedLog("site.0").Catalog.End))
+	r.objects = new(objectstoretest.Memory)
+	require.NoError(t, r.objects.Create(t.Context(), "new-archive", nil))
+	r.objects.Intercept = func(operation, key string, run func() error) error {
+		if operation == "create" && strings.Contains(key, "site.0-2049-") {
+			return errors.New("the second batch fails")
+		}
+		return run()
+	}
+	_, err := r.tryUpload()
+	require.ErrorContains(t, err, "the second batch fails")
+
+	manifest := r.SaveCheckpoint()
+	require.NoError(t, errors.Join(r.DropReleased(), r.DropDeletedFiles()))
+	mirror, err := r.MirrorLog("site")
+	require.NoError(t, err)
+	_, err = mirror.Sync()
+	require.NoError(t, errors.Join(err, r.Close()))
+	r.objects.Intercept = nil
+	r.openNode(r.fs)
+	require.NoError(t, r.Restore(manifest))
+	r.site.AppendEvents("later", 10)
+	r.Mirror(r.site, r.site.View().Position())
+	r.Commit(r.uploadView())
+	require.Equal(t, r.site.View().Position(), r.View().ArchivedLog("site.0").Mark.Position)
+}
+
+// planResolutionWithoutArchive forks the mirror at position 1100, as a restore of the site does.
+func planResolutionWithoutArchive(t *testing.T, isNewArchive bool) error {
+	r := newArchivedRealm(t)
+	r.restartWithEmptyStore(isNewArchive)
+	lineage, err := r.View().Lineage("site")
+	require.NoError(t, err)
+	restored := machine.Incarnation{ID: "restored", ParentID: lineage[0].ID, Parent: r.site.ReadMark(1100)}
+	r.Commit(machine.EncodeFork("site", 0, "conflict", append(lineage, restored)))
+	_, _, err = r.View().PlanForkResolution("site", "")
+	return err
+}
+
+// No node would be ready, or could upload, until it had copied the prefix.
+func TestForkIsNotResolvedWhileItsSharedPrefixIsUnreadable(t *testing.T) {
+	require.ErrorContains(t, planResolutionWithoutArchive(t, false), "from the archive")
+}
+
+func TestKnownIssueForkIsResolvedAfterItsSharedPrefixWasLostWithTheArchive(t *testing.T) {
+	err := planResolutionWithoutArchive(t, true)
+	if err != nil {
+		require.ErrorContains(t, err, "from the archive")
+	}
+	knownissue.ExpectFailure(t, err == nil, "a resolution copies the shared prefix, which only the lost archive had")
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/log/placement"
@@ -200,4 +201,19 @@ func TestEarlierViewStaysCaughtUpAfterARelocatedSegmentIsDeleted(t *testing.T) {
 	require.Zero(t, r.openLog("c").End())
 
 	require.NoError(t, earlier.CheckMirrorsCaughtUp())
+}
+
+func TestKnownIssueMirrorMovesWhileEveryNodeOfItsOpenSegmentIsDown(t *testing.T) {
+	r := newPlacedRealm(t)
+	changes := []machine.CopysetChange{{Origin: "site", Epoch: r.readOrigin().Placement.Epoch, Nodes: []string{"d", "e", "f"}}}
+	command, err := r.nodes["d"].View().PlanCopysetChanges(changes)
+	require.NoError(t, err)
+	require.NotNil(t, command)
+
+	isolated := machinetest.Open(t, machine.Config{Realm: "hq", Node: "d", CallPeers: func(placement.Copyset, []byte) ([]byte, error) {
+		return nil, errors.New("no node of the copyset is reachable")
+	}})
+	isolated.ApplyProposed(r.nodes["d"].Entries...)
+	command, _ = isolated.View().PlanCopysetChanges(changes)
+	knownissue.ExpectFailure(t, command != nil, "the next segment starts at a block boundary that only the nodes of the open one know")
 }

@@ -84,6 +84,12 @@ func findForkBase(history *History, log *indexedlog.Log) (event.Mark, error) {
 	if sharedEnd <= history.Deleted.Floor.Position {
 		return event.Mark{}, nil
 	}
+	if history.Placement.Released().Position > 0 {
+		// Every node must copy the shared prefix before it is ready again, so the archive must have its start.
+		if _, err := readEvent(log, history.Deleted.Floor.Position+1); err != nil {
+			return event.Mark{}, err
+		}
+	}
 	base, err := log.MarkAt(sharedEnd)
 	// A filtered copy has its own chain hash, so only the lineages tell.
 	if isFiltered, filterErr := export.NewLog(history.Realm, log).IsFiltered(base.Position); isFiltered || filterErr != nil {
@@ -134,6 +140,12 @@ func (v *View) findSharedPrefix(history *History, mark event.Mark) (event.Mark, 
 	if floor > history.Base.Position {
 		return event.Mark{}, nil
 	}
+	// After another init the logs differ from their first event on, which the object store need not confirm.
+	current, currentErr := loadLineage(log, history.Realm, min(1, mark.Position))
+	replaced, err := loadLineage(archive.log, history.Realm, min(1, archive.committed))
+	if currentErr == nil && err == nil && current.HistoryID() != replaced.HistoryID() {
+		return event.Mark{}, nil
+	}
 	return findSharedBoundary(log, archive.log, min(mark.Position, archive.committed), floor)
 }
 
@@ -168,6 +180,13 @@ func (v *View) PlanBackup(request api.BackupRequest) (Manifest, []*eventlog.Log,
 	eventLogs := make([]*eventlog.Log, len(logs))
 	for index, log := range logs {
 		eventLogs[index] = log.Events
+		if v.usesRemoteMirrors && log.History != nil {
+			found, err := v.openCaughtUpHistory(log.History)
+			if err != nil {
+				return Manifest{}, nil, err
+			}
+			eventLogs[index] = found.log.EventLog()
+		}
 	}
 	return manifest, eventLogs, cmp.Or(manifestErr, openErr, v.CheckMirrorsCaughtUp())
 }
