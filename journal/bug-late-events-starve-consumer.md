@@ -11,8 +11,10 @@ An ancestor that was built since the consumer's want now waits while a live run 
 was rejected: one that lacks a worker or a cut-off realm's input would keep the partition stale for good. A client's want still starts the rebuild at once.
 Tests: `TestConsumerOfManyInputsFinishesUnderContinuousArrivals` and `TestConsumerThatCannotProgressDelaysNoRebuildOfItsOtherInput`.
 
-**Not fixed.** The owner does not know the runs of another realm, so a consumer there is still canceled by each rebuild.
-
 **Test.** `TestConsumersFinishUnderContinuousArrivals`. **Cost.** A stale partition, and a want for it, can wait for the length of such a run.
-Two designs for that were examined and not built. Delaying the import of the invalidation would also delay the origin's real taints and its answers.
+
+**A consumer in another realm** was still canceled by each rebuild, because the owner does not know its runs. Two designs for that were examined and not built. Delaying the import of the invalidation would also delay the origin's real taints and its answers.
 Letting the run publish needs an exception in the lineage check, which keeps tainted inputs out of use.
+Instead, the consumer's realm now reserves the inputs of a repeated run with a message every 10 s, which holds for 25 s. A want at the owner overrides it, so no realm waits for another's job.
+Tests: `TestConsumerInAnotherRealmFinishesUnderContinuousArrivals` and `TestConsumerInAnotherRealmDelaysNoRebuildForAWantOrDuringACut`.
+It costs one message per 10 s and owner during such a run. An earlier release skips the message. A new leader of the owner can cancel the run once more, and so can each such want.

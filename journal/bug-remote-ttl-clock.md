@@ -23,3 +23,6 @@ while its own clock is in doubt, can arrive after the want, and does not exist f
 `TestTTLOfAWantForAnotherRealmCountsOnTheRequestersClock` and `TestWantExpiresWithoutADeadlineMessageIfItsRealmIsDown`.
 
 **Cost.** One event type and message of format version 2. Up to two reads for a want that seems older than a second, and one for each poll in which a filtered mirror has grown.
+
+**A step back of the owner's clock** delayed the expiry by the size of that step, even after the requester's `WantDeadlinePassed`. This was a lead of an independent model tester.
+That message now ends the want by itself (`TestWantOfAnotherRealmExpiresInTimeAfterAStepBackOfItsOwner`).

@@ -10,3 +10,8 @@ The same mistake was in two more places: a `stream_prefix` that exceeds 255 byte
 **Test.** `TestSourceThatNamesNoPartitionStopsNoSearchForLateEvents`. Each of its five cases fails without the fix.
 
 **Cost.** None. A realm that is stuck continues after the upgrade.
+
+## Any lasting error of the search
+
+The tester noted that every error which lasts has that effect. A failed read now ends a pass only for its prefix or job, and only the wants with a partition of such a job in their lineage wait.
+They must: the failed read may hide a late event. `TestFailingSearchForLateEventsDelaysOnlyTheWantsThatDependOnItsJob` fails without that. The failing read is repeated at each poll.

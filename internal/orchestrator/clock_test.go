@@ -570,3 +570,16 @@ func TestLateWantIsSatisfiedByAnInstanceThatWasBuiltWhileTheClockWasAhead(t *tes
 		require.Equal(t, built.RunID, hq.awaitWant(id, api.WantSatisfied).RunID)
 	})
 }
+
+func TestWantOfAnotherRealmExpiresInTimeAfterAStepBackOfItsOwner(t *testing.T) {
+	runWithSteppedClock(t, func(t *testing.T, site *testRealm, clock *steppedClock) {
+		hq := startRealm(t, "hq")
+		linkRealms(hq, site)
+		site.applyJobs(newJob("a"))
+		id := call(t, hq.CreateWant, api.CreateWantRequest{Partition: "site/a", TTL: api.Duration(time.Minute)}).ID
+		advanceTime(10 * time.Second)
+		clock.setOffset(-time.Hour)
+		advanceTime(time.Minute)
+		require.Equal(t, api.WantExpired, hq.getWant(id).State)
+	})
+}

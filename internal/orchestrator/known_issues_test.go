@@ -40,22 +40,6 @@ func TestKnownIssueCutOffSiteUsesNothingThatItsTaintReachesThroughAnUnreportedAn
 	})
 }
 
-func TestKnownIssueConsumerInAnotherRealmFinishesUnderContinuousArrivals(t *testing.T) {
-	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
-		site.applyJobs(hourlyRollupJob)
-		hq.applyJobs(newJob("report", "@site/rollup/1"))
-		hq.setJobDuration(10 * time.Minute)
-		id := hq.createWant("hq/report")
-		for range 90 {
-			site.appendReading("sensor/1/a", "{}")
-			advanceTime(20 * time.Second)
-		}
-		knownissue.ExpectFailure(t, hq.getWant(id).State == api.WantSatisfied, "each rebuild of the input cancels the run")
-		advanceTime(15 * time.Minute)
-		require.Equal(t, api.WantSatisfied, hq.getWant(id).State, "the arrivals have ended")
-	})
-}
-
 func TestKnownIssueLargeOutputThatAnotherRealmMissesIsRebuilt(t *testing.T) {
 	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
 		site.applyJobs(newJob("large"))

@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -173,5 +174,38 @@ func TestStalePartitionIsRebuiltAfterItsJobIsRenamed(t *testing.T) {
 		site.applyJobs(renamed)
 		site.requireIdle()
 		site.requireRunCount(stale.Partition, 2)
+	})
+}
+
+func TestDiscoveredInputsOfEarlierInstancesDoNotFailARebuild(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		const windowSize = api.MaxRunInputs/2 + 1
+		site.applyJobs(newJob("part/{n}"), newJob("latest"))
+		site.startWorker("w", 500)
+		setWindow := func(start int) {
+			site.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+				if run.Partition != "site/latest" {
+					return 0, success
+				}
+				outcome := model.RunOutcome{State: api.RunFailed, Reason: model.ReasonMissingInputs}
+				for index := range windowSize {
+					name := fmt.Sprint("site/part/", start+index)
+					if !slices.ContainsFunc(run.Inputs, func(input model.Input) bool { return input.Partition == name }) {
+						outcome.Missing = append(outcome.Missing, name)
+					}
+				}
+				if len(outcome.Missing) == 0 {
+					outcome = success
+				}
+				return 0, outcome
+			})
+		}
+		setWindow(0)
+		site.build("site/latest")
+		setWindow(windowSize)
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/latest"})
+		site.requireIdle()
+		require.Equal(t, api.PartitionBuilt, site.getPartition("site/latest").State)
+		require.Len(t, site.getPartition("site/latest").Inputs, windowSize)
 	})
 }

@@ -103,6 +103,10 @@ func (s *State) endRun(run *Run, outcome RunOutcome, endedAt time.Time) {
 	target := s.Targets[run.Partition]
 	target.Run, target.LastRunEnd = nil, s.Position
 	if job, _ := s.activeJobs.FindJob(run.Partition); job != nil && job.HasDefinition(run.Job) {
+		if target.HasInheritedInputs && len(run.Inputs)+len(run.OmittedInputs)+len(outcome.Missing) > api.MaxRunInputs {
+			// The job reports again those that it still needs.
+			target.DiscoveredInputs, target.HasInheritedInputs = nil, false
+		}
 		target.DiscoveredInputs = mergeNames(target.DiscoveredInputs, outcome.Missing)
 	}
 	target.HasTaintedRun = target.HasTaintedRun || outcome.Reason == ReasonTainted

@@ -52,6 +52,7 @@ func (s *State) applyWantEvent(id string, event api.Event) error {
 			}
 			if target := s.Targets[created.Partition]; target != nil {
 				target.DiscoveredInputs = mergeNames(target.DiscoveredInputs, created.DiscoveredInputs)
+				target.HasInheritedInputs = target.HasInheritedInputs || len(created.DiscoveredInputs) > 0
 			}
 		}
 		if err == nil && created.Source == SourceResume {

@@ -372,6 +372,8 @@ type Message struct {
 	CancelBackfill bool                `json:"cancel_backfill,omitempty"`
 	// Ancestors is no request. ID is then that of the sender's run.
 	Ancestors *HiddenAncestors `json:"ancestors,omitempty"`
+	// ReservedInputs is no request either. A live run of the sender is built from these instances of the recipient, and should not be canceled again.
+	ReservedInputs []api.Instance `json:"reserved_inputs,omitempty"`
 }
 
 // StreamImported has an ImportCursor, or the IDs of outgoing taints that have taken effect in their owner and here.

@@ -150,6 +150,8 @@ type Target struct {
 	RetryDelay       time.Duration
 	RetryPosition    api.Position
 	DiscoveredInputs []string
+	// HasInheritedInputs is true while DiscoveredInputs includes those of a tainted instance, which the job may no longer need.
+	HasInheritedInputs bool `json:",omitempty"`
 	// LostInputs are those of the last failed run whose outputs are lost. LostOutputRunCount counts such runs, which use no attempt.
 	LostInputs         []api.Instance `json:",omitempty"`
 	LostOutputRunCount int            `json:",omitempty"`

@@ -102,21 +102,33 @@ func (s *Scheduler) reportAncestors(name string, search *ancestorSearch) (isComp
 	return false, nil
 }
 
-// sendAncestors adds runID to reportedRuns once the message for each realm in ancestors has committed.
-func (s *Scheduler) sendAncestors(runID string, ancestors map[string][]api.Instance) error {
-	var decisions []*Decision
-	for _, realm := range slices.Sorted(maps.Keys(ancestors)) {
-		isSealed, err := s.environment.Reader.IsSealed(model.KindOutbox.Stream(s.state.Realm, realm))
-		if err != nil && !model.IsUnreadable(err) {
-			return err
+// sendInstances adds the decisions that send each realm in instances its own, unless it cannot read them.
+func (s *Scheduler) sendInstances(key model.Key, instances map[string][]api.Instance, newMessage func([]api.Instance) model.Message) (decisions []*Decision, _ error) {
+	for _, realm := range slices.Sorted(maps.Keys(instances)) {
+		if _, isMirrored := s.topology.Statuses[realm]; !isMirrored || s.topology.IsClosed(realm) {
+			continue
 		}
-		if _, isMirrored := s.topology.Statuses[realm]; !isMirrored || isSealed || s.topology.IsClosed(realm) {
+		if isSealed, err := s.environment.Reader.IsSealed(model.KindOutbox.Stream(s.state.Realm, realm)); err != nil {
+			return nil, err
+		} else if isSealed {
 			continue
 		}
 		if len(decisions) == 0 || decisions[len(decisions)-1].IsFull() {
-			decisions = append(decisions, s.newDecision(ancestorsKey))
+			decisions = append(decisions, s.newDecision(key))
 		}
-		decisions[len(decisions)-1].SendMessage(realm, model.Message{ID: runID, Ancestors: &model.HiddenAncestors{Instances: ancestors[realm]}})
+		decisions[len(decisions)-1].SendMessage(realm, newMessage(instances[realm]))
+	}
+	s.decisions = append(s.decisions, decisions...)
+	return decisions, nil
+}
+
+// sendAncestors adds runID to reportedRuns once the message for each realm in ancestors has committed.
+func (s *Scheduler) sendAncestors(runID string, ancestors map[string][]api.Instance) error {
+	decisions, err := s.sendInstances(ancestorsKey, ancestors, func(instances []api.Instance) model.Message {
+		return model.Message{ID: runID, Ancestors: &model.HiddenAncestors{Instances: instances}}
+	})
+	if err != nil {
+		return err
 	}
 	uncommittedCount := len(decisions)
 	if uncommittedCount == 0 {
@@ -129,7 +141,6 @@ func (s *Scheduler) sendAncestors(runID string, ancestors map[string][]api.Insta
 			}
 		}
 	}
-	s.decisions = append(s.decisions, decisions...)
 	return nil
 }
 
@@ -141,28 +152,30 @@ type ancestorSearch struct {
 	plannedRuns map[string]bool
 }
 
-// findRemoteAncestors returns, by realm, the first instance of another realm on each path through the recorded inputs of root.
-func (a *ancestorSearch) findRemoteAncestors(root api.Instance) (map[string][]api.Instance, error) {
+// findRemoteAncestors returns, by realm, the first instance of another realm on each path from roots through the recorded inputs.
+func (a *ancestorSearch) findRemoteAncestors(roots ...api.Instance) (map[string][]api.Instance, error) {
 	ancestors, ancestorCount := make(map[string][]api.Instance), 0
-	queue, isVisited := []api.Instance{root}, map[api.Instance]bool{root: true}
-	for index := 0; index < min(len(queue), maxAncestorReads) && ancestorCount < maxAncestorCount; index++ {
-		a.readCount++
-		inputs, err := a.reader.ReadRecordedInputs(queue[index])
-		if err != nil {
-			return nil, err
-		}
+	var queue []api.Instance
+	for inputs, isVisited := roots, make(map[api.Instance]bool); ; queue = queue[1:] {
 		for _, input := range inputs {
 			switch owner := partition.Realm(input.Partition); {
 			case isVisited[input] || len(input.RunID) > api.MaxBuildIDBytes || partition.Validate(input.Partition) != nil:
-			case owner == a.realm && len(queue) < maxAncestorReads:
+			case owner == a.realm && len(isVisited)-ancestorCount < maxAncestorReads:
 				queue, isVisited[input] = append(queue, input), true
-			case owner != a.realm && len(ancestors[owner]) < api.MaxRunInputs:
+			case owner != a.realm && len(ancestors[owner]) < api.MaxRunInputs && ancestorCount < maxAncestorCount:
 				ancestors[owner], isVisited[input] = append(ancestors[owner], input), true
 				ancestorCount++
 			}
 		}
+		if len(queue) == 0 || ancestorCount == maxAncestorCount {
+			return ancestors, nil
+		}
+		a.readCount++
+		var err error
+		if inputs, err = a.reader.ReadRecordedInputs(queue[0]); err != nil {
+			return nil, err
+		}
 	}
-	return ancestors, nil
 }
 
 // importAncestors records the ancestors in a message of origin.

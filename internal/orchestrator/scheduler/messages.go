@@ -41,6 +41,8 @@ func (s *Scheduler) importMessage(batch *model.Batch, event api.Event, refusal s
 		err = s.importWantDeadline(batch, origin, message)
 	case message.CancelBackfill:
 		err = s.importBackfillCancel(batch, origin, message.ID)
+	case message.ReservedInputs != nil:
+		s.importReservation(event, origin, message.ReservedInputs)
 	case message.Ancestors != nil:
 		s.importAncestors(batch, event, origin, message)
 	case message.WantOutcome != nil:

@@ -121,6 +121,9 @@ type Scheduler struct {
 	lastRenewalCheck time.Duration
 	// backlogs is keyed by origin. It outlives an epoch, because it cannot be derived from the State.
 	backlogs map[string]*backlog
+	// remoteReservations has, by local partition, the monotonic time at which its reservation ends. nextReservation is that of this realm's next ones.
+	remoteReservations map[string]time.Duration
+	nextReservation    time.Duration
 	// unreported has the partitions whose hidden ancestors may not have been sent, and reporting those that the last round has examined.
 	// reportedRuns has the run IDs of the inputs for which they have been sent.
 	unreported, reporting keyQueue
@@ -182,6 +185,8 @@ type plan struct {
 	isSearchDue, hasDueRebuilds bool
 	// searchedPosition is the position up to which every late event has its mark.
 	searchedPosition api.Position
+	// unsearchedJobs has, by the key of a job whose search has failed, the position that applies instead.
+	unsearchedJobs map[string]api.Position
 	// staleWaiters have a want that findCurrentEnd has delayed. They are examined again after each pass of the search and at each poll.
 	staleWaiters keyQueue
 	// jobsWithInvalidTimes have had an event without their time_field logged.
@@ -199,6 +204,7 @@ type retry struct {
 func New(config Config, state *model.State) *Scheduler {
 	s := &Scheduler{config: config.WithDefaults(), state: state, retries: make(map[model.Key]retry), decided: make(map[model.Key]bool)}
 	s.rebuildTimers, s.backlogs = make(map[string]*rebuildTimer), make(map[string]*backlog)
+	s.remoteReservations = make(map[string]time.Duration)
 	s.reportedRuns, _ = simplelru.NewLRU[string, struct{}](maxReportedRuns, nil) // Only a size below 1 is an error.
 	for _, run := range model.SortByCreation(state.Runs) {
 		s.queueAncestorReport(run.Partition)
@@ -274,6 +280,8 @@ func (s *Scheduler) planRound() {
 		s.expireRegistrations()
 		s.announceDeadlines()
 		s.expireConfirmations()
+		s.expireRemoteReservations()
+		s.attemptStep(reservationKey, s.reserveRemoteInputs)
 		s.failWantsOfRetiredRealms()
 	}
 	s.planLeases()
@@ -343,6 +351,7 @@ func (s *Scheduler) resetPlan(now time.Duration) {
 		remoteDeadlines:  keyedHeap[time.Time]{compare: time.Time.Compare},
 
 		jobsWithInvalidTimes: make(map[string]bool),
+		unsearchedJobs:       make(map[string]api.Position),
 	}
 	s.markAllDirty()
 }

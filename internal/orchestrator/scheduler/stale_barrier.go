@@ -37,6 +37,9 @@ func (s *Scheduler) findCurrentEnd(name string, resolution model.Resolution) (ap
 	if len(lineage) > 0 && s.isSearchActive() && delayWantsAfter(s.searchedPosition) && !s.isSearchDue {
 		s.isSearchDue, s.hasBacklog = true, true
 	}
+	if err := s.visitUnsearchedJobs(lineage, func(position api.Position) { delayWantsAfter(position) }); err != nil {
+		return end, err
+	}
 	err := s.visitStaleInstances(lineage, func(stale string, runPosition api.Position) {
 		// A site that is cut off from the deleted sources of an instance continues to use it, but only for the wants that precede such a check.
 		timer := s.ensureRebuildTimer(stale)
@@ -51,11 +54,28 @@ func (s *Scheduler) isSearchActive() bool {
 	return len(s.state.SourcePositions) > 0 && len(s.state.Stale) < model.MaxStalePartitions
 }
 
-// visitStaleInstances searches names and their recorded inputs, also in mirrors, breadth first, up to maxRoundLineageReads.
+// visitStaleInstances is visitLineage for the stale instances that can be rebuilt.
 func (s *Scheduler) visitStaleInstances(names []string, visit func(name string, runPosition api.Position)) error {
 	if len(s.state.Stale) == 0 {
 		return nil
 	}
+	return s.visitLineage(names, func(name string, head model.PartitionHead) error {
+		if stale := s.state.Stale[name]; stale == nil || !head.IsInstance(stale.RunID) {
+			return nil
+		}
+		if job, _ := s.state.ActiveJobs().FindJob(name); job == nil {
+			return nil
+		}
+		runPosition, err := s.readRunPosition(head)
+		if err == nil {
+			visit(name, runPosition)
+		}
+		return err
+	})
+}
+
+// visitLineage searches names and their recorded inputs, also in mirrors, breadth first. After maxRoundLineageReads it visits only the stale ones that it has found.
+func (s *Scheduler) visitLineage(names []string, visit func(name string, head model.PartitionHead) error) error {
 	isVisited, runIDs := make(map[string]bool), make(map[string]string)
 	for ; len(names) > 0; names = names[1:] {
 		name, stale := names[0], s.state.Stale[names[0]]
@@ -76,17 +96,9 @@ func (s *Scheduler) visitStaleInstances(names []string, visit func(name string, 
 			input := head.Inputs[index]
 			names, runIDs[input.Partition] = append(names, input.Partition), input.RunID
 		}
-		if stale == nil || !head.IsInstance(stale.RunID) {
-			continue
-		}
-		if job, _ := s.state.ActiveJobs().FindJob(name); job == nil {
-			continue // No rebuild is possible.
-		}
-		runPosition, err := s.readRunPosition(head)
-		if err != nil {
+		if err := visit(name, head); err != nil {
 			return err
 		}
-		visit(name, runPosition)
 	}
 	return nil
 }

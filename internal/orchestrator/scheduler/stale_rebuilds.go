@@ -128,7 +128,7 @@ func (s *Scheduler) rebuildStaleInstances() error {
 		}
 	}
 	if len(due) > 0 {
-		if err := s.reserveInputsOfWaitingConsumers(); err != nil {
+		if err := cmp.Or(s.reserveInputsOfWaitingConsumers(), s.reserveInputsOfRemoteConsumers()); err != nil {
 			return err
 		}
 		due = slices.DeleteFunc(due, func(name string) bool { return !s.isRebuildDue(name, s.state.Stale[name]) })

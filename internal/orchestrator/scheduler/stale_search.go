@@ -40,6 +40,8 @@ type staleSearch struct {
 	// cursors continue the reads. After a restore they differ from positions, and a page can end without an event.
 	cursors map[string]api.Cursor
 	checks  []staleCheck
+	// skippedJobs has the keys of the jobs for which the current pass has failed.
+	skippedJobs []string
 	// startPosition is that of the State at the start of the current pass.
 	startPosition api.Position
 	// recordDeadline is the monotonic time by which positions are recorded. It is 0 unless a source event has been read since the last record.
@@ -53,9 +55,9 @@ type staleCheck struct {
 	job       *model.Job
 	partition string
 	values    map[string]string
-	// stream and position are those of a source event. If position is 0, the check compares code versions.
-	stream   string
-	position api.Position
+	// prefix, stream and position are those of a source event. If position is 0, the check compares code versions.
+	prefix, stream string
+	position       api.Position
 	// lastListed is the last partition stream that has been examined.
 	lastListed string
 }
@@ -72,12 +74,8 @@ func (s *Scheduler) searchStaleInstances() error {
 		s.startSearchPass()
 	}
 	decision := s.newDecision(staleSearchKey)
-	if err := s.readSourceEvents(); err != nil {
-		return err
-	}
-	if err := s.runStaleChecks(decision.Batch); err != nil {
-		return err
-	}
+	s.readSourceEvents()
+	s.runStaleChecks(decision.Batch)
 	if len(search.checks) == 0 {
 		s.recordSourcePositions(decision.Batch)
 	}
@@ -93,6 +91,7 @@ func (s *Scheduler) completeSearchStep() {
 	s.search.hasUncommittedStep = false
 	if !s.search.hasBacklog() {
 		s.searchedPosition = s.search.startPosition
+		s.releaseSearchedJobs()
 		s.releaseStaleWaiters()
 	}
 }
@@ -109,7 +108,7 @@ func (s *Scheduler) startSearchPass() {
 	}
 }
 
-func (s *Scheduler) readSourceEvents() error {
+func (s *Scheduler) readSourceEvents() {
 	search := &s.search
 	for eventCount := 0; len(search.unreadPrefixes) > 0 && len(search.checks) < maxRoundStaleChecks && eventCount < maxRoundSourceEvents; {
 		prefix := search.unreadPrefixes[0]
@@ -131,7 +130,8 @@ func (s *Scheduler) readSourceEvents() error {
 			Filter: filter, Limit: maxRoundSourceEvents, Stale: true,
 		})
 		if err != nil {
-			return err
+			s.skipPrefix(prefix, err)
+			continue
 		}
 		s.addSourceChecks(prefix, page.Events)
 		search.cursors[prefix] = page.Cursor
@@ -146,7 +146,6 @@ func (s *Scheduler) readSourceEvents() error {
 			search.unreadPrefixes = append(search.unreadPrefixes, prefix)
 		}
 	}
-	return nil
 }
 
 // isUnmatchable reports whether the prefix of filter is longer than any stream. The store refuses such a filter.
@@ -176,7 +175,7 @@ func (s *Scheduler) listSourceChecks(job *model.Job, source *jobspec.Source, eve
 				// Several splits of a segment can give one name, and checkPartition accepts only that of the job's pattern.
 				if key := fmt.Sprint(name, values); !isListed[key] {
 					isListed[key] = true
-					checks = append(checks, staleCheck{job: job, partition: name, values: values, stream: event.Stream, position: event.Position})
+					checks = append(checks, staleCheck{job: job, partition: name, values: values, prefix: source.LiteralPrefix(), stream: event.Stream, position: event.Position})
 				}
 			}
 		}
@@ -211,7 +210,7 @@ func (s *Scheduler) listEventPartitions(job *model.Job, source *jobspec.Source, 
 	return names
 }
 
-func (s *Scheduler) runStaleChecks(batch *model.Batch) error {
+func (s *Scheduler) runStaleChecks(batch *model.Batch) {
 	search := &s.search
 	for checkCount := 0; len(search.checks) > 0 && checkCount < maxRoundStaleChecks; {
 		check := &search.checks[0]
@@ -219,10 +218,15 @@ func (s *Scheduler) runStaleChecks(batch *model.Batch) error {
 		for index := 0; err == nil && index < len(names); index++ {
 			err = s.checkPartition(batch, check, names[index])
 		}
-		if err != nil {
-			return err
-		}
 		checkCount += max(len(names), 1)
+		if err != nil && check.position != 0 {
+			s.skipPrefix(check.prefix, err)
+			continue
+		} else if err != nil {
+			s.skipJob(check.job, err)
+			search.checks = search.checks[1:]
+			continue
+		}
 		if isComplete && check.position == 0 {
 			batch.Add(model.ScanStream(s.state.Realm), api.AnyVersion, model.TypeInstancesScanned, model.InstancesScanned{JobKey: check.job.Key, JobVersion: check.job.Info.Version})
 		}
@@ -230,7 +234,6 @@ func (s *Scheduler) runStaleChecks(batch *model.Batch) error {
 			search.checks = search.checks[1:]
 		}
 	}
-	return nil
 }
 
 // listCheckedPartitions returns the next page of a superset of the partitions of check.

@@ -105,7 +105,8 @@ func (s *Scheduler) checkDeadlines(name string, target *model.Target) (overdue [
 		deadlines = append(deadlines, target.RetryAt)
 	}
 	for _, want := range target.Wants {
-		if want.ExpiresAt.After(s.environment.RealmTime) {
+		// The requester's message counts even if the local clock has stepped back behind the deadline.
+		if want.ExpiresAt.After(s.environment.RealmTime) && !want.HasPassedDeadline {
 			deadlines = append(deadlines, want.ExpiresAt)
 		} else if !want.ExpiresAt.IsZero() && !s.topology.Clock.Unconfirmed {
 			overdue = append(overdue, want)

@@ -1,0 +1,66 @@
+package orchestrator
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+// runWithLongRemoteConsumer creates a want for hq/report, whose runs take 10 minutes, and which is built from site/rollup/1.
+func runWithLongRemoteConsumer(t *testing.T, input string, test func(t *testing.T, hq, site *testRealm, wantID string, isLinkUp *atomic.Bool)) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq := startRealm(t, "hq")
+		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
+		hq.startWorker("w", 2)
+		site.startWorker("w", 2)
+		site.applyJobs(hourlyRollupJob, newJob("forecast", "rollup/1"))
+		hq.applyJobs(newJob("total", "@site/forecast"), newJob("report", input))
+		hq.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+			return map[string]time.Duration{"hq/report": 10 * time.Minute}[run.Partition], success
+		})
+		test(t, hq, site, hq.createWant("hq/report"), isLinkUp)
+	})
+}
+
+// appendReadingsFor appends a late event for site/rollup/1 every 20 s.
+func (r *testRealm) appendReadingsFor(duration time.Duration) {
+	for range duration / (20 * time.Second) {
+		r.appendReading("sensor/1/a", "{}")
+		advanceTime(20 * time.Second)
+	}
+}
+
+func TestConsumerInAnotherRealmFinishesUnderContinuousArrivals(t *testing.T) {
+	for _, input := range []string{"@site/rollup/1", "total"} {
+		t.Run(input, func(t *testing.T) {
+			runWithLongRemoteConsumer(t, input, func(t *testing.T, hq, site *testRealm, wantID string, _ *atomic.Bool) {
+				site.appendReadingsFor(17 * time.Minute)
+				require.Equal(t, api.WantSatisfied, hq.getWant(wantID).State)
+				require.Greater(t, len(site.readRuns().ForPartition("site/rollup/1")), 2, "the delayed rebuild has followed")
+			})
+		})
+	}
+}
+
+func TestConsumerInAnotherRealmDelaysNoRebuildForAWantOrDuringACut(t *testing.T) {
+	runWithLongRemoteConsumer(t, "@site/rollup/1", func(t *testing.T, _, site *testRealm, _ string, isLinkUp *atomic.Bool) {
+		site.appendReadingsFor(6 * time.Minute)
+		advanceTime(time.Minute)
+		site.requireRunCount("site/rollup/1", 2)
+		id := site.createWant("site/rollup/1")
+		advanceTime(5 * time.Second)
+		require.Equal(t, api.WantSatisfied, site.getWant(id).State)
+		site.requireRunCount("site/rollup/1", 3)
+
+		advanceTime(time.Minute)
+		isLinkUp.Store(false)
+		site.appendReading("sensor/1/a", "{}")
+		advanceTime(35 * time.Second)
+		site.requireRunCount("site/rollup/1", 4)
+	})
+}
