@@ -91,7 +91,8 @@ func (p *RelocationPlanner) observe(now time.Time, view *View, members []api.Mem
 	seenAt := make(map[string]time.Time, len(members))
 	for _, member := range members {
 		previous, isKnown := p.seenAt[member.Name]
-		if !isKnown || !view.Local.HasQuorum || !view.IsImpaired(member.Name) || hasAppliedEntries(p.view.FindReport(member.Name), view.FindReport(member.Name)) {
+		if !isKnown || !view.Local.HasQuorum || !view.IsImpaired(member.Name) || view.isHeardOnlyByPeers(member.Name) ||
+			hasAppliedEntries(p.view.FindReport(member.Name), view.FindReport(member.Name)) {
 			previous = now
 		}
 		seenAt[member.Name] = previous
@@ -104,6 +105,14 @@ func (p *RelocationPlanner) observe(now time.Time, view *View, members []api.Mem
 func (v *View) IsImpaired(node string) bool {
 	report := v.FindReport(node)
 	return report == nil || !report.HasQuorum || !report.Eligible && report.CaughtUp && !report.IsFull
+}
+
+// isHeardOnlyByPeers reports whether this node lacks the reports of node, although a majority of the members has them.
+// Two such nodes would otherwise take each other for lost, and copy the same segments back and forth.
+func (v *View) isHeardOnlyByPeers(node string) bool {
+	// The node itself is one of that majority.
+	hearingCount := 1 + len(v.Reports) - len(listDeafPeers(node, v.Reports))
+	return slices.Contains(v.Local.Unreachable, node) && 2*hearingCount > len(v.Reports)+len(v.Local.Unreachable)
 }
 
 // hasAppliedEntries distinguishes a slow node from a failed one by two of its reports, which may be nil.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,5 +56,31 @@ func TestSegmentLeavesAFailedNodeThatStillSendsReports(t *testing.T) {
 		"catching up": {func(reports []*Report, _ uint64) { reports[0].Eligible, reports[0].CaughtUp = false, false }, nil},
 	} {
 		require.Equal(t, test.expected, listRelocations(test.editReports), name)
+	}
+}
+
+func TestTwoNodesThatDoNotReachEachOtherMoveNoSegmentBackAndForth(t *testing.T) {
+	var members []api.Member
+	for _, name := range voters {
+		members = append(members, api.Member{Name: name})
+	}
+	for _, outsideIndex := range []int{3, 4} {
+		nodes, planners, moveCount := placement.Copyset(voters[:3]), make([]RelocationPlanner, len(voters)), 0
+		for second := range 3 * DefaultLostNodeTimeout / time.Second {
+			for _, pair := range [][2]int{{0, outsideIndex}, {outsideIndex, 0}} {
+				index, unreachable := pair[0], pair[1]
+				origin := Origin{Realm: site.Realm, Watermark: makeMark(0, 20)}
+				origin.Placement = origin.Placement.Announce(placement.Start{Nodes: nodes}).OpenNext()
+				origin.Placement = origin.Placement.Announce(placement.Start{After: makeMark(0, 10), Nodes: []string{"a", "b", voters[outsideIndex]}}).OpenNext()
+				reports := makeReports(20, 20, 20, 20, 20)
+				reports[index].Unreachable = []string{voters[unreachable]}
+				view := NewView(reports[index], slices.DeleteFunc(slices.Clone(reports), func(report *Report) bool { return report == reports[index] || report == reports[unreachable] }))
+				if choice, found := planners[index].Choose(startTime.Add(second*time.Second), view, members, "b", []PlacedLog{{Origin: origin}}); found {
+					nodes = choice.Nodes
+					moveCount++
+				}
+			}
+		}
+		require.Zero(t, moveCount, "node %s does not reach a", voters[outsideIndex])
 	}
 }
