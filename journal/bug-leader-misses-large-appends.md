@@ -15,3 +15,9 @@ if all links drop large messages, every node would abstain in turn and small app
 `TestStalledCommitsAreNotTakenForLostBatches` guard the opposite. In four runs of the suite's case, appends resumed within its limit.
 
 **Cost.** One optional field in an answer. **Limit.** If only a minority of the followers sends appends, their clients must move to another node.
+
+## Still open: all links drop large messages
+
+No successor is better then, but each leader passes its role on. In the simulation, with four nodes that keep proposing large commands, the term rose by 26 in two minutes, and 107 of 600 small proposals
+succeeded. Without `checkForwarding`, the term stayed and 190 succeeded. Nothing is lost. A backoff was rejected by reasoning: it would keep a faulty leader that is elected again,
+and a successor with a large command of its own steps down through `checkDelivery` anyway. `TestKnownIssueLeaderStaysIfAllPeerLinksDropLargeMessages` shows it.
