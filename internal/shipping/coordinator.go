@@ -32,6 +32,7 @@ type coordinator struct {
 	health   plan.Health
 	pacer    *plan.Pacer
 	balancer plan.Balancer
+	padder   plan.Padder
 	// dialers is parallel to the configured uplinks.
 	dialers []*plan.Dialer
 
@@ -141,7 +142,9 @@ func (c *coordinator) buildView(ctx context.Context, now time.Time, status *cons
 	state := plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !c.store.DiskFull(), IsStalled: status.IsStalled || c.mirrors.HasStalledWrite(now) || c.mirrors.HasDiskError(now), Origins: origins, Members: status.Members}
 	c.health.Update(now, state, local, peers)
 	local.Links = c.links.buildReports(local.HasQuorum)
-	return plan.NewView(local, peers)
+	view := plan.NewView(local, peers)
+	c.peers.paddedBytes.Store(int64(c.padder.ChoosePaddedBytes(now, view, origins)))
+	return view
 }
 
 // publishReport sends the local report to the peers if an urgent field has changed or a report is due.

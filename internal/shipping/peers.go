@@ -39,6 +39,8 @@ type peerSet struct {
 
 	gossip        atomic.Pointer[[]byte]
 	gossipChanged notify.Broadcaster
+	// paddedBytes is the last result of plan.Padder.
+	paddedBytes atomic.Int64
 }
 
 type peer struct {
@@ -167,7 +169,7 @@ func (p *peerSet) sendGossip(ctx context.Context, stream *mux.Stream) {
 	_ = p.gossipChanged.WaitUntil(ctx, func() (failed bool) {
 		message := p.gossip.Load()
 		if message != nil && time.Since(paddedAt) >= plan.ReportInterval {
-			message, paddedAt = new(plan.PadGossip(*message)), time.Now()
+			message, paddedAt = new(plan.PadGossip(*message, int(p.paddedBytes.Load()))), time.Now()
 		}
 		return message != nil && stream.WriteMessage(*message) != nil
 	})

@@ -54,7 +54,7 @@ func TestPaddedGossipExceedsAnEthernetFrameAndDecodesUnchanged(t *testing.T) {
 		message := sampleGossip.Encode(version)
 		expected, err := DecodeGossip(message)
 		require.NoError(t, err)
-		padded := PadGossip(message)
+		padded := PadGossip(message, minPaddedBytes)
 		require.Equal(t, version >= format.V2, len(padded) >= 2000)
 		require.Equal(t, sampleGossip.Encode(version), message)
 		actual, err := DecodeGossip(padded)

@@ -40,17 +40,14 @@ const (
 	tagGossipPadding
 )
 
-// minPaddedBytes exceeds an Ethernet frame, so it also needs a jumbo frame where the hosts use those.
-const minPaddedBytes = 2000
-
 // PadGossip returns the result of Gossip.Encode with a field that every reader skips. A path that loses large
 // packets then loses the report too, so that its sender is not chosen for a transfer. format.V1 has no such field.
-func PadGossip(message []byte) []byte {
-	if format.Version(message[0]) < format.V2 || len(message) >= minPaddedBytes {
+func PadGossip(message []byte, paddedBytes int) []byte {
+	if format.Version(message[0]) < format.V2 || len(message) >= paddedBytes {
 		return message
 	}
 	// The last byte ends the fields.
-	return bincodec.AppendFields(slices.Clip(message[:len(message)-1]), bincodec.Field{Tag: tagGossipPadding, Value: make([]byte, minPaddedBytes-len(message))})
+	return bincodec.AppendFields(slices.Clip(message[:len(message)-1]), bincodec.Field{Tag: tagGossipPadding, Value: make([]byte, paddedBytes-len(message))})
 }
 
 func (g *Gossip) listFields() []bincodec.Field {
