@@ -27,5 +27,7 @@ func TestPlacedMirrorLeavesALinkNodeThatLosesJumboFrames(t *testing.T) {
 	results, err := local.NewClient(placedSite).Append(t.Context(), large)
 	require.NoError(t, err)
 	healthy := slices.DeleteFunc(others, func(name string) bool { return name == carrier })[0]
-	local.WaitForStatus(healthy, func(status api.Status) bool { return fleet.FindReadablePosition(status, placedSite) >= results[0].Position })
+	local.WaitForStatus(healthy, func(status api.Status) bool {
+		return fleet.FindReadablePosition(status, placedSite) >= results[0].Position
+	})
 }
