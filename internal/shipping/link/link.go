@@ -261,10 +261,11 @@ func (l *Link) monitor(ctx context.Context, advertisementDue chan<- struct{}, ha
 			return errUnresponsive
 		}
 		l.receivedAt.Store(new(now.Add(-liveness.IdleTime(now))))
-		for index, session := range sessions {
-			if result.Ping[index] {
-				session.Ping()
-			}
+		if result.Ping[plan.ControlConnection] {
+			l.control.PingAcknowledging(traffic[plan.BulkConnection].Received)
+		}
+		if result.Ping[plan.BulkConnection] {
+			l.bulk.Ping()
 		}
 		if l.suspect.Swap(result.Suspect) != result.Suspect {
 			handler.HandleChange(l)

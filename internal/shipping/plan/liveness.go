@@ -17,6 +17,11 @@ const (
 	linkTimeout    = 6500 * time.Millisecond
 	controlTimeout = 14 * time.Second
 	bulkTimeout    = 30 * time.Second
+	// queuedControlTimeout replaces controlTimeout while the control connection may wait in a modem behind the initial
+	// credit of the transfers: the bulk connection has since delivered minQueueBytesPerSecond, and less than maxQueueBytes.
+	queuedControlTimeout   = 2 * time.Minute
+	minQueueBytesPerSecond = 1500
+	maxQueueBytes          = 1 << 20
 
 	// LivenessInterval is how often Liveness.Step expects to be called.
 	LivenessInterval = 250 * time.Millisecond
@@ -60,6 +65,8 @@ type Liveness struct {
 	// unansweredSince is the first send, and probedAt the first probe, since anything was received.
 	unansweredSince, probedAt time.Time
 	unacknowledgedBytes       uint64
+	// bulkBytesAtControl is what the bulk connection had received when the control connection last did.
+	bulkBytesAtControl uint64
 }
 
 type connectionLiveness struct {
@@ -82,7 +89,7 @@ func (l *Liveness) IdleTime(now time.Time) time.Duration {
 func (l *Liveness) Step(now time.Time, traffic [ConnectionCount]Traffic, roundTrip time.Duration) (result LivenessResult) {
 	l.recordTraffic(now, traffic)
 	control, bulk := &l.connections[ControlConnection], &l.connections[BulkConnection]
-	result.Failed = l.IdleTime(now) > linkTimeout || now.Sub(control.receivedAt) > controlTimeout || now.Sub(bulk.receivedAt) > bulkTimeout
+	result.Failed = l.IdleTime(now) > linkTimeout || l.hasControlTimedOut(now) || now.Sub(bulk.receivedAt) > bulkTimeout
 	for index, interval := range [ConnectionCount]time.Duration{controlPingInterval, bulkPingInterval} {
 		if !l.dialed {
 			interval += acceptorPingDelay
@@ -103,7 +110,18 @@ func (l *Liveness) Step(now time.Time, traffic [ConnectionCount]Traffic, roundTr
 	return result
 }
 
+func (l *Liveness) hasControlTimedOut(now time.Time) bool {
+	idle, bulkBytes := now.Sub(l.connections[ControlConnection].receivedAt), l.connections[BulkConnection].Received-l.bulkBytesAtControl
+	if bulkBytes < maxQueueBytes && float64(bulkBytes) >= minQueueBytesPerSecond*idle.Seconds() {
+		return idle > queuedControlTimeout
+	}
+	return idle > controlTimeout
+}
+
 func (l *Liveness) recordTraffic(now time.Time, traffic [ConnectionCount]Traffic) {
+	if traffic[ControlConnection].Received != l.connections[ControlConnection].Received {
+		l.bulkBytesAtControl = traffic[BulkConnection].Received
+	}
 	var sentBytes uint64
 	var received bool
 	for index, counts := range traffic {

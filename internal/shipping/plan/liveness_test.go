@@ -102,3 +102,19 @@ func TestDataSentJustAfterTheLastAnswerIsProbed(t *testing.T) {
 	model.advanceTime(2 * time.Second)
 	require.NotZero(t, model.suspectAt[0])
 }
+
+// measureControlTimeout returns when the accepting end fails a link that delivers only bulkBytes per step, on its bulk connection.
+func measureControlTimeout(bulkBytes uint64) (elapsed time.Duration) {
+	liveness, traffic := NewLiveness(startTime, false), [ConnectionCount]Traffic{}
+	for ; !liveness.Step(startTime.Add(elapsed), traffic, 0).Failed; elapsed += LivenessInterval {
+		traffic[BulkConnection].Received += bulkBytes
+	}
+	return elapsed
+}
+
+func TestControlConnectionMayWaitBehindABoundedQueueOfBulkData(t *testing.T) {
+	require.Greater(t, measureControlTimeout(2000), 30*time.Second, "192 KiB take 25 s at 64 kbit/s")
+	require.LessOrEqual(t, measureControlTimeout(2000), 2*time.Minute+LivenessInterval)
+	require.Equal(t, controlTimeout+LivenessInterval, measureControlTimeout(100), "so few bytes are no queue")
+	require.Equal(t, controlTimeout+LivenessInterval, measureControlTimeout(100_000), "the queue has long drained")
+}

@@ -84,3 +84,16 @@ func TestPingIsNotRepeatedWhileNothingArrives(t *testing.T) {
 		require.Equal(t, sentBefore, sent)
 	})
 }
+
+func TestPingAcknowledgesTheBytesOfAnotherSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := connectToEchoServer(t, &hookedConn{}, &hookedConn{write: func(_ net.Conn, data []byte) (int, error) { return len(data), nil }})
+		client.Ping()
+		time.Sleep(time.Second)
+		sentBefore, _ := client.Traffic()
+		client.PingAcknowledging(1)
+		time.Sleep(time.Second)
+		sent, _ := client.Traffic()
+		require.Greater(t, sent, sentBefore)
+	})
+}

@@ -130,8 +130,11 @@ func (s *Session) Serve(ctx context.Context, handlers map[Kind]Handler) error {
 
 // Ping makes the other end send a few bytes, and does not wait for them. While an earlier one is unanswered,
 // it only acknowledges the bytes received since the last call, behind which that answer may be queued.
-func (s *Session) Ping() {
-	received := s.conn.received.Load()
+func (s *Session) Ping() { s.PingAcknowledging(0) }
+
+// PingAcknowledging is Ping for a session that shares its path with others, which have received otherBytes in total.
+func (s *Session) PingAcknowledging(otherBytes uint64) {
+	received := s.conn.received.Load() + otherBytes
 	hasReceived := s.receivedAtPing.Swap(received) != received
 	if s.isPinging.Swap(true) {
 		if hasReceived {
