@@ -60,11 +60,24 @@ The constant differs from the probe version of earlier clients, which would take
 
 Cost: 100 KB per node. Without a read grant, a file whose stream has other writers is checked up to four times, and a failover during the first new line's append can end the import with `outcome_unknown`.
 
+## A copy that is shorter than an import
+
+An independent model tester imported a file at 100 and 200 rows, and then a copy with 150. The stream had 250 events. The copy cannot derive the IDs of a file that ends beyond it.
+
+With `--overlap skip`, the import now reads the stream of its first new line backward, until it meets an earlier part of its own file. An event with that line's index and content names a longer import.
+A first design refused at once, which would refuse every rotated log with a constant first line for good. So the remaining lines are probed under that import's IDs, in all their streams,
+and the file is refused only if all are stored, or all up to a batch boundary at which that import has stopped.
+Reporting them as stored was rejected: another file with equal lines would lose them without an error.
+
+The tests in `internal/cli/importer/shorter_copy_test.go` failed before, apart from that of another file.
+
+Cost, by reading: one read of 100 events for a file that has grown, if its stream has no other writers. The first import of a file reads up to 100,000 events or 32 MiB.
+A new log that so far equals the start of an earlier one is refused until it differs.
+
 ## Still open
 
 - Without a read grant, an import cannot skip the events of other writers. After three conflicts it drops the condition, because a refusal would stop such importers for good.
-- A copy that is shorter than an imported file cannot derive that file's IDs, so it counts as another file. A tester showed that this needs no concurrency.
-  With a read grant, the import could look for a derived ID with the anchor's index and data. That was not built: another host's file with an equal line at that index would be refused for good,
-  and a file without an earlier part gives the search no bound.
+- A shorter copy is not found without a read grant, behind the bound of the search, or if the longer import is deleted and unreachable. A refusal after a failed read would stop imports at a cut-off site.
+  An ID from the digest of the first lines would need no read, but an earlier client that completes the import would store that line again.
 
-The known-issue tests in `internal/cli/importer` have an import without a condition, and an older copy.
+The known-issue tests in `internal/cli/importer` have an import without a condition, and an older copy without a read grant.

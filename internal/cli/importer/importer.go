@@ -120,6 +120,9 @@ var errAnchorOutdated = errors.New("the stream has changed since the search for 
 // Without hasLock, it returns errLockRequired instead of appending an anchor whose condition is absent, or may be dropped by a concurrent import.
 func importSource(ctx context.Context, store Appender, source *source, isConditional, hasLock bool) (Summary, error) {
 	totalCount, err := source.checkIfSeekable(ctx, store)
+	if err == nil {
+		err = source.checkShorterCopy(ctx, store)
+	}
 	if err != nil {
 		return Summary{}, err
 	}
@@ -178,13 +181,13 @@ func (s *sink) appendBatch(ctx context.Context, batch []record) error {
 // append that is partly stored, as where an earlier import stopped, so a conflict
 // is bisected until each part is new, a duplicate or one conflicting line.
 func (s *sink) appendRecords(ctx context.Context, records []record) error {
-	appends := s.buildAppends(records)
+	appends := buildAppends(records, s.options.ExpectedVersion)
 	results, err := s.store.Append(ctx, appends...)
 	for count := 0; api.CodeOf(err) == api.CodeWrongExpectedVersion && records[0].expectedVersion != nil; count++ {
 		if count == maxAnchorRetries || !skipUnrelatedEvents(ctx, s.store, &records[0]) {
 			return errAnchorOutdated
 		}
-		appends = s.buildAppends(records)
+		appends = buildAppends(records, s.options.ExpectedVersion)
 		results, err = s.store.Append(ctx, appends...)
 	}
 	if api.CodeOf(err) == api.CodeEventIDConflict && len(records) > 1 {
@@ -223,14 +226,15 @@ func (s *sink) reportProgress() {
 	}
 }
 
-func (s *sink) buildAppends(records []record) []api.StreamAppend {
+// buildAppends uses defaultVersion for each stream whose first record has no expectedVersion.
+func buildAppends(records []record, defaultVersion api.Version) []api.StreamAppend {
 	var appends []api.StreamAppend
 	for _, group := range groupRecords(records, func(stream string) string { return stream }) {
 		events := make([]api.NewEvent, len(group))
 		for index := range group {
 			events[index] = group[index].event
 		}
-		expectedVersion := *cmp.Or(group[0].expectedVersion, &s.options.ExpectedVersion)
+		expectedVersion := *cmp.Or(group[0].expectedVersion, &defaultVersion)
 		appends = append(appends, api.StreamAppend{Stream: group[0].stream, ExpectedVersion: expectedVersion, Events: events})
 	}
 	return appends

@@ -345,14 +345,3 @@ func TestGrownFileWithALineForASealedStreamAppendsNothing(t *testing.T) {
 	require.ErrorContains(t, err, "line 1503: stream_sealed")
 	require.Zero(t, summary.AppendedCount)
 }
-
-func TestKnownIssueOlderCopyOfAnImportedFileStoresNoLineTwice(t *testing.T) {
-	f := newLogFixture(t)
-	for _, lineCount := range []int{100, 200} {
-		f.writeFile(formatNumbers(0, lineCount))
-		f.requireImport()
-	}
-	f.writeFile(formatNumbers(0, 150))
-	_, _ = f.importFile() // A refusal would be correct too.
-	knownissue.ExpectFailure(t, f.readStream() == formatNumbers(0, 200), "a copy cannot derive the IDs of an import that ends beyond it")
-}

@@ -37,6 +37,8 @@ type filePrefix struct {
 	lineNumber, eventIndex int
 	stream                 string
 	hasDerivedID           bool
+	// contentHash is the hashContent of the line.
+	contentHash uint64
 	// idPrefix starts the derived IDs of a file that ends there.
 	idPrefix string
 	// streamVersion is set for an anchor: the version of stream at the first probe that did not find it, or a handle for that.
@@ -150,6 +152,9 @@ func (o *overlapSearch) probeAnchor(ctx context.Context, anchor *filePrefix, can
 	return code != api.CodeWrongExpectedVersion && code != api.CodeStreamSealed, nil
 }
 
+// probeCodes are the refusals that answer a probe.
+var probeCodes = []api.Code{api.CodeEventIDConflict, api.CodeEventIDExpired, api.CodeWrongExpectedVersion, api.CodeStreamSealed}
+
 // probeIDs returns the code, which is empty for a duplicate, with which the store answers ids in stream. The store checks IDs
 // before the expected version, so an append with an impossible expectedVersion tells that, writes nothing and needs no read grant.
 // The version of stream is nil unless the code is api.CodeWrongExpectedVersion.
@@ -160,7 +165,7 @@ func probeIDs(ctx context.Context, store Appender, stream string, expectedVersio
 	}
 	_, err = store.Append(ctx, probe)
 	code = api.CodeOf(err)
-	if slices.Contains([]api.Code{api.CodeEventIDConflict, api.CodeEventIDExpired, api.CodeWrongExpectedVersion, api.CodeStreamSealed}, code) {
+	if slices.Contains(probeCodes, code) {
 		version, err = api.AsError(err, code).CurrentVersion, nil
 	}
 	return code, version, err

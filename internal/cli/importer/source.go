@@ -56,6 +56,11 @@ type source struct {
 	anchorVersion *api.Version
 	// hasNewAnchor is true if no earlier import has stored that anchor, and a concurrent one would duplicate it.
 	hasNewAnchor bool
+	// newAnchor is that anchor if hasNewAnchor is true.
+	newAnchor *filePrefix
+	// file is the seekable input, and checksums are those of its first pass.
+	file      io.Reader
+	checksums *checksumWriter
 	// hasStoredAnchor is true if an earlier import has started to store the whole file under derived IDs.
 	hasStoredAnchor bool
 	// hasUnfinishedLine is true if a finishedLineReader has withheld the last line.
@@ -125,7 +130,8 @@ func (s *source) checkFile(ctx context.Context, store Appender, mayGrow bool) (_
 		}
 		return cmp.Or(ctx.Err(), search.addPrefix(ctx, filePrefix{
 			lineNumber: record.lineNumber, eventIndex: eventCount - 1, stream: record.stream, hasDerivedID: record.idPrefix != "",
-			idPrefix: derivedIDPrefix + hex.EncodeToString(digest.Sum(buffer[:0])[:16]) + "-",
+			contentHash: hashContent(record.event.Type, record.event.Data, record.event.Metadata),
+			idPrefix:    derivedIDPrefix + hex.EncodeToString(digest.Sum(buffer[:0])[:16]) + "-",
 		}))
 	})
 	if err != nil {
@@ -141,10 +147,11 @@ func (s *source) checkFile(ctx context.Context, store Appender, mayGrow bool) (_
 		}
 	}
 	if s.options.Overlap != OverlapAppend {
-		s.anchorVersion, s.hasNewAnchor = search.findAnchorVersion(), search.anchor != nil
+		s.anchorVersion, s.hasNewAnchor, s.newAnchor = search.findAnchorVersion(), search.anchor != nil, search.anchor
 	}
 	// Lines that are added from now on are not in the digest, and belong to the next import.
 	s.input, s.hasStoredAnchor = checksums.newVerifyingReader(file), derivesIDs && search.anchor == nil
+	s.file, s.checksums = file, &checksums
 	return eventCount, nil
 }
 
@@ -157,18 +164,25 @@ func (s *source) findIDPrefix(eventIndex int) string {
 	return s.parts[index].idPrefix
 }
 
-// sendBatches also ends a batch before an anchor, and before a read that may block, so a slow pipe is appended promptly.
 func (s *source) sendBatches(ctx context.Context, batches chan<- []record) error {
-	var batch []record
-	byteCount, idPrefix := 0, ""
-	flush := func() error {
+	return s.splitBatches(func(batch []record) error {
 		select {
 		case batches <- batch:
-			batch, byteCount = nil, 0
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	})
+}
+
+// splitBatches also ends a batch before an anchor, and before a read that may block, so a slow pipe is appended promptly.
+func (s *source) splitBatches(visit func(batch []record) error) error {
+	var batch []record
+	byteCount, idPrefix := 0, ""
+	flush := func() error {
+		complete := batch
+		batch, byteCount = nil, 0
+		return visit(complete)
 	}
 	err := s.readRecords(func(record record, mayBlock bool) error {
 		if record.idPrefix != "" && record.idPrefix != idPrefix {
