@@ -73,6 +73,7 @@ func (h *Health) Update(now time.Time, state NodeState, local *Report, peers []*
 			local.Unreachable = append(local.Unreachable, member.Name)
 		}
 	}
+	local.reachesMostVoters = len(local.Unreachable) > 0 && hasMajorityWithout(state.Members, local.Unreachable)
 	// If no node has caught up, only a link can supply what is missing.
 	isPeerCaughtUp := slices.ContainsFunc(peers, func(peer *Report) bool { return peer.CaughtUp })
 	local.Eligible = local.HasQuorum && state.Writable && (h.isCaughtUp || !isPeerCaughtUp) && now.Sub(h.targetTime) < applyTimeout

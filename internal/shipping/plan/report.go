@@ -28,6 +28,8 @@ type Report struct {
 	Eligible bool
 	// lacksOnlyMajority is true if the node would be Eligible if it exchanged reports with a majority. It is not encoded.
 	lacksOnlyMajority bool
+	// reachesMostVoters is true if the node has the reports of a majority of the voters, and lacks some others. It is not encoded.
+	reachesMostVoters bool
 	// IsFull is true while the node cannot write its mirrors.
 	IsFull bool
 	// Unreachable lists the members whose reports the node lacks.

@@ -84,9 +84,9 @@ func (v *View) FindReport(node string) *Report {
 	return nil
 }
 
-// IsIsolated reports whether this node lacks the reports of most members, which may have better links. Small messages can still keep it in Raft.
+// IsIsolated reports whether this node lacks the reports of most members and most voters, which may have better links. Small messages can still keep it in Raft.
 func (v *View) IsIsolated() bool {
-	return !v.Local.Eligible && len(v.Local.Unreachable) >= len(v.Reports)
+	return !v.Local.Eligible && !v.Local.reachesMostVoters && len(v.Local.Unreachable) >= len(v.Reports)
 }
 
 // LacksOnlyUnreachable reports whether every member without a report in the view is unreachable for all nodes that have one.
