@@ -15,6 +15,9 @@ import (
 	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
+// fsckDirectory is in the root of an ext4 filesystem, and only root can read it.
+const fsckDirectory = "lost+found/"
+
 // directory is a store in a filesystem with hard links.
 type directory struct {
 	// path is absolute, and must exist.
@@ -142,7 +145,7 @@ func (d *directory) listBelow(parent, prefix, after string, yield func(Object, e
 	for _, entry := range entries {
 		key := parent + formatKeyElement(entry)
 		switch {
-		case strings.HasPrefix(entry.Name(), "."):
+		case strings.HasPrefix(entry.Name(), "."), key == fsckDirectory:
 		case entry.IsDir():
 			canMatch := (strings.HasPrefix(key, prefix) || strings.HasPrefix(prefix, key)) && (key > after || strings.HasPrefix(after, key))
 			if canMatch && !d.listBelow(key, prefix, after, yield) {
