@@ -33,16 +33,18 @@ func newPointSource(point machine.RestorePoint) restoreSource {
 	}
 }
 
-// newExtendedSource returns point with the later own events of file, which has no merged order.
+// newExtendedSource returns point with the later events of file, which has no merged order.
 func newExtendedSource(point machine.RestorePoint, file *backup.Reader) restoreSource {
 	source := newPointSource(point)
 	addPoint := source.addEvents
-	source.Manifest, source.Uncommitted = point.WithOwnEnd(file.Manifest), file.Uncommitted
+	if source.Uncommitted = file.Uncommitted; file.Manifest.OwnMark.Position > point.OwnMark.Position {
+		source.Manifest = point.WithOwnEnd(file.Manifest)
+	}
 	source.addEvents = func(staging *machine.Staging) error {
 		if err := addPoint(staging); err != nil {
 			return err
 		}
-		return staging.ContinueRestorePoint(func(add func(int, []byte, eventlog.Header) error) error { return file.ReadBlocks(add) })
+		return staging.ContinueRestorePoint(point, file.Manifest, func(add func(int, []byte, eventlog.Header) error) error { return file.ReadBlocks(add) })
 	}
 	return source
 }
@@ -92,8 +94,8 @@ func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 		point, err := machine.ChooseRestorePoint(later, api.CurrentHistory)
 		source := newPointSource(point)
 		source.Uncommitted = file.Uncommitted
-		if err == nil && !file.IsFull {
-			err = point.CheckForkArchives(file.Manifest)
+		if err == nil && !file.IsFull && file.Manifest.MirrorCount() > 0 {
+			source, err = newExtendedSource(point, file), point.CheckForkArchives(file.Manifest)
 		}
 		return source, cmp.Or(err, checkNoLaterPoint(points, point.Manifest))
 	case !file.IsFull && slices.ContainsFunc(points, addsToFile):

@@ -214,10 +214,18 @@ func NewUnrelatedPointError() error {
 	return api.Errorf(api.CodeFailedPrecondition, "the archive has mirrors or deleted events that this source lacks, and the source does not continue its restore point; use --from-archive, or pass --ignore-copies '*'")
 }
 
-// ContinueRestorePoint follows AddRestorePoint. The function readBlocks passes it the blocks of a backup with a longer own log. Sites resend what its other logs add.
-func (s *Staging) ContinueRestorePoint(readBlocks func(add func(logIndex int, raw []byte, header eventlog.Header) error) error) error {
+// ContinueRestorePoint follows AddRestorePoint. The function readBlocks passes it the blocks of backup, which has no merged order.
+// Each log of backup that continues that of point extends it.
+func (s *Staging) ContinueRestorePoint(point RestorePoint, backup Manifest, readBlocks func(add func(logIndex int, raw []byte, header eventlog.Header) error) error) error {
 	own, pointEnd := s.machine.own, s.ownMark
-	err := readBlocks(func(logIndex int, raw []byte, header eventlog.Header) error {
+	extensions, err := s.openMirrorExtensions(backup)
+	if err != nil {
+		return err
+	}
+	err = readBlocks(func(logIndex int, raw []byte, header eventlog.Header) error {
+		if extension, found := extensions[logIndex]; found {
+			return s.extendMirror(extension, raw, header)
+		}
 		if logIndex > 0 || header.End.Position <= pointEnd.Position {
 			return nil
 		}
@@ -226,6 +234,11 @@ func (s *Staging) ContinueRestorePoint(readBlocks func(add func(logIndex int, ra
 		}
 		return s.AddBlock(logIndex, raw, header)
 	})
+	for _, extension := range extensions {
+		if err == nil {
+			err = s.finishMirrorExtension(point, extension)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -98,17 +98,19 @@ func findLocalEnd(log *indexedlog.Log, after api.Position) api.Position {
 	return after
 }
 
-// mergeUnorderedMirrors gives the mirrors of a rebuilt backup a merged order. They follow the RealmRestored event,
+// mergeUnorderedMirrors gives the mirrored events that only a rebuilt backup has a merged order. They follow the RealmRestored event,
 // as if they had arrived after a restore of only the own log, which is how a reader's earlier cursor is refused.
 func (s *Staging) mergeUnorderedMirrors() error {
 	state, merge := &s.manifest.state, s.machine.merge
 	var runs []mergelog.Run
 	for index := range state.histories {
-		if count := state.histories[index].Watermark.Position - state.histories[index].Base.Position; count > 0 {
-			runs = append(runs, mergelog.Run{Source: firstMirrorIndex + mergelog.Source(index), Count: uint64(count)})
+		history := &state.histories[index]
+		mergedEnd, isExtended := s.extendedAfter[history.LogName()]
+		if mergedEnd = max(mergedEnd, history.Base.Position); (isExtended || state.mergeTip.End == 0) && history.Watermark.Position > mergedEnd {
+			runs = append(runs, mergelog.Run{Source: firstMirrorIndex + mergelog.Source(index), Count: uint64(history.Watermark.Position - mergedEnd)})
 		}
 	}
-	if state.mergeTip.End > 0 || len(runs) == 0 {
+	if len(runs) == 0 {
 		return nil
 	}
 	record, tip := state.mergeTip.Extend(uint64(s.machine.own.End()), runs)

@@ -21,6 +21,8 @@ type Staging struct {
 	logs     []Log
 	// ownMark is the end of the own log, which ExtendOwnLog moves beyond that in manifest.
 	ownMark event.Mark
+	// extendedAfter has, by History.LogName, the restore point's end of each mirror that a salvage has extended.
+	extendedAfter map[string]api.Position
 }
 
 // CheckBackupRealm refuses the manifest of a backup of another realm.
@@ -38,7 +40,7 @@ func (m *Machine) StartStaging(manifest Manifest) (*Staging, error) {
 		return nil, err
 	}
 	manifest.state = manifest.state.removePlacements()
-	s := &Staging{machine: m, manifest: manifest, ownMark: manifest.OwnMark}
+	s := &Staging{machine: m, manifest: manifest, ownMark: manifest.OwnMark, extendedAfter: map[string]api.Position{}}
 	return s, s.runStep(func() (err error) {
 		s.logs, err = m.openLogs(&manifest.state)
 		for _, log := range s.logs {
