@@ -54,3 +54,13 @@ The first version also kept the links from before the fault, and failed `TestLin
 **Tests.** `TestSiteLinksToAHalfConnectedNodeUntilItReachesAnother` failed before on real processes. `fallback_test.go` covers the nodes that must still refuse.
 
 **Cost.** The link is down for 4 s plus one rotation through the addresses. While the fault lasts, the site dials all its addresses every 30 s. A watermark can be proposed twice.
+
+A second model tester found two gaps in that fix, on real processes.
+
+| Gap | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A placed mirror got nothing over that link, which showed as healthy. | Only the leader reached the link's node, and a node outside the copyset could become the primary only for a large backlog. | It also can if no node of the copyset reaches the link. | `TestPlacedMirrorAdvancesOverALinkAtAHalfConnectedNode` |
+| One unwritable mirror file cut off another site that reached only that node. | The error counted as a stalled disk. | Such a node is a fallback node too. | `TestNodeWithOneUnwritableMirrorAcceptsTheOnlyLinkOfASite` |
+
+A move makes only the carrying node of the site dial, so the link stays at the fallback node even if another node of the site regains a better route. It ships there.
+If one mirror is unwritable on all nodes, they become eligible in turn, and the links of other sites keep moving: 20 times in 60 s in that tester's run. That is unchanged.

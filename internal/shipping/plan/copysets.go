@@ -338,9 +338,10 @@ func compareCopyCounts(a, b *candidate) int { return a.copyCount - b.copyCount }
 func (r *copysetRound) choosePrimary(origin Origin, nodes placement.Copyset, isMovable bool) placement.Copyset {
 	previous, carrier := origin.Placement.Target().Nodes[0], r.view.bestOffers[origin.Realm].link.Node
 	canStay := nodes[0] == previous && r.nodes[previous] != nil && r.canReach(previous, carrier)
+	reachesCarrier := slices.ContainsFunc(nodes, func(name string) bool { return r.canReach(name, carrier) })
 	var excluded []string
 	for _, node := range r.ring {
-		if !isMovable && !slices.Contains(nodes, node.name) && node.name != carrier {
+		if !isMovable && reachesCarrier && !slices.Contains(nodes, node.name) && node.name != carrier {
 			excluded = append(excluded, node.name)
 		}
 	}

@@ -15,9 +15,9 @@ const (
 )
 
 // isFallback reports whether this node should carry only the accepted links that no other node can get.
-// It exchanges no reports with a majority, but does with an eligible peer, which passes its events on.
+// That needs an exchange of reports with an eligible peer, which passes its events on.
 func (v *View) isFallback() bool {
-	return v.Local.lacksOnlyMajority && slices.ContainsFunc(v.Reports, func(report *Report) bool {
+	return v.Local.canBeFallback && slices.ContainsFunc(v.Reports, func(report *Report) bool {
 		return report.Eligible && !slices.Contains(report.Unreachable, v.Local.Node)
 	})
 }

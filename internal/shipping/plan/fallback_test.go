@@ -75,3 +75,11 @@ func TestPeerProposesTheWatermarksOfAHalfConnectedReceiver(t *testing.T) {
 	reports[1].Eligible, reports[1].Unreachable = false, voters[2:]
 	require.True(t, makeView(reports, 0).IsProposer(site))
 }
+
+func TestNodeWithOneUnwritableMirrorAcceptsTheOnlyLinkOfASite(t *testing.T) {
+	state, reports := healthyState, makeReports(0, 0, 0)
+	state.HasMirrorError = true
+	new(Health).Update(startTime, state, reports[0], reports[1:])
+	require.False(t, reports[0].Eligible)
+	require.True(t, isAdmittedAfterRefusal(makeView(reports, 0), fallbackDelay))
+}

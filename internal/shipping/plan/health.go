@@ -26,8 +26,10 @@ type NodeState struct {
 	Writable bool
 	// IsStalled is true while the node refuses proposals because of its disk, or a write to a mirror hangs.
 	IsStalled bool
-	Origins   []Origin
-	Members   []api.Member
+	// HasMirrorError is true while the disk refuses the writes of some mirror. The others may work.
+	HasMirrorError bool
+	Origins        []Origin
+	Members        []api.Member
 }
 
 // Health derives the flags of a node's Report. The zero value is that of a node at boot.
@@ -44,6 +46,8 @@ type Health struct {
 	targetTime  time.Time
 	// stalledAt is the last time at which the node's disk or its copies to its peers were stalled.
 	stalledAt time.Time
+	// mirrorErrorAt is the last time with NodeState.HasMirrorError.
+	mirrorErrorAt time.Time
 	// unspread has the origins of which the node has synced events that no peer has.
 	unspread map[string]spreadProgress
 }
@@ -80,10 +84,14 @@ func (h *Health) Update(now time.Time, state NodeState, local *Report, peers []*
 	if h.detectUnspreadMirror(now, state, local, peers) || state.IsStalled {
 		h.stalledAt = now
 	}
+	if state.HasMirrorError {
+		h.mirrorErrorAt = now
+	}
 	// A receiver proposes its watermarks, for which a majority must copy from it and report back.
 	disconnected := slices.Concat(local.Unreachable, listDeafPeers(local.Node, peers))
-	isHealthy, hasMajority := local.Eligible && now.Sub(h.stalledAt) >= stallAvoidanceTime, hasMajorityWithout(state.Members, disconnected)
-	local.Eligible, local.lacksOnlyMajority = isHealthy && hasMajority, isHealthy && !hasMajority
+	canCarryLink := local.Eligible && now.Sub(h.stalledAt) >= stallAvoidanceTime
+	local.Eligible = canCarryLink && hasMajorityWithout(state.Members, disconnected) && now.Sub(h.mirrorErrorAt) >= stallAvoidanceTime
+	local.canBeFallback = canCarryLink && !local.Eligible
 }
 
 func hasMajorityWithout(members []api.Member, excluded []string) bool {

@@ -26,10 +26,11 @@ type Report struct {
 	CaughtUp bool
 	// Eligible is true if the node can carry a link without degrading it.
 	Eligible bool
-	// lacksOnlyMajority is true if the node would be Eligible if it exchanged reports with a majority. It is not encoded.
-	lacksOnlyMajority bool
 	// reachesMostVoters is true if the node has the reports of a majority of the voters, and lacks some others. It is not encoded.
 	reachesMostVoters bool
+	// canBeFallback is true if the node is not Eligible only because it exchanges no reports
+	// with a majority, or cannot write some mirror. It is not encoded.
+	canBeFallback bool
 	// IsFull is true while the node cannot write its mirrors.
 	IsFull bool
 	// Unreachable lists the members whose reports the node lacks.
