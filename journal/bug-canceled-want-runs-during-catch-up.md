@@ -26,6 +26,7 @@ That let a canceled want run if it overtook the report after a stall, and a cut 
 A first version took `connected` in the status for that. It passed its unit test and failed on real processes, because a stalled link also counts as not connected. The scheduler now compares the links' serials.
 
 **A change of leader during a second cut** forgot the bound. An imported want or backfill now records the origin's end if the mirror has not reached it. An earlier release ignores the field.
+An independent model tester showed that a restart of all nodes still ran the want. They kept the time of the last contact but not its end, which looked like a restore of the origin. Only a contact since the scheduler's start now lowers a bound.
 
 **Still open.** An end that a later report has raised is not recorded, so a stall, a cut and a change of leader together still run the want (`TestKnownIssueCanceledWantGetsNoRunAfterAStallACutAndAChangeOfLeader`).
 

@@ -18,6 +18,7 @@ An upper bound, from the time at which an event arrived, was rejected for that r
 **Still open.** If the owner's leader has seen no event of the requester since it took over, and the want is the first of the cut, no event relates the clocks:
 `TestKnownIssueFirstEventOfARealmKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAhead`. Links exchange clock readings, but a reading reaches the leader only
 while its own clock is in doubt, can arrive after the want, and does not exist for a relayed realm. Using them needs a new field in the contacts that nodes share.
+A message that the requester sends after the heal was examined and not built: it waits behind the backlog, while the want needs its deadline at the import.
 
 **Tests.** `TestWantKeepsItsTTLAfterACutAtAnOwnerWhoseClockIsAhead`, `TestOwnerWhoseClockIsAheadExpiresExactlyTheWantsWhoseTTLEndedDuringACut`,
 `TestTTLOfAWantForAnotherRealmCountsOnTheRequestersClock` and `TestWantExpiresWithoutADeadlineMessageIfItsRealmIsDown`.

@@ -39,6 +39,8 @@ headquarters overtook its own taint if the lineage led through the site, a hidde
 The message is sent when the consumer's run starts, and when another realm wants the partition. An earlier release skips it, so no format version is needed.
 
 Blocking for every taint would let a late event stop a cut-off site's builds, which is the first regression again. So an instance that only a late event or a lost output has replaced blocks for 10 s, and only in contact.
+The first version told those by the taint's ID. An independent model tester showed that a late event at headquarters then stopped a cut-off site, because its cascade has another ID.
+The reason now decides, since only that passes through a filtered mirror (`TestCutOffSiteIsBlockedOnlyByTheCascadeOfAClientsTaint`).
 
 **Tests.** `TestCutOffSiteUsesNothingThatItsTaintReachesThroughAHiddenPartition`, `TestWantFollowsAnAppliedTaintThatReturnsThroughAHiddenPartition`, `TestWantReflectsALateEventWhoseLineagePassesThroughAHiddenPartition`,
 `TestCutOffSiteKeepsBuildingFromAHiddenLineageAfterALateEvent` and `TestEachRealmLearnsOnlyItsOwnHiddenAncestorsOnce`. Each fails without the messages.

@@ -210,3 +210,31 @@ func TestEachRealmLearnsOnlyItsOwnHiddenAncestorsOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestCutOffSiteIsBlockedOnlyByTheCascadeOfAClientsTaint(t *testing.T) {
+	for trigger, expected := range map[string]api.WantState{"late event": api.WantSatisfied, "taint": api.WantPending} {
+		t.Run(trigger, func(t *testing.T) {
+			runWithHiddenLineage(t, func(t *testing.T, hq, site *testRealm, setLinkState func(bool)) {
+				hq.applyJobs(newSourceJob("prices", api.JobSource{StreamPrefix: "price/"}))
+				hq.build("hq/prices")
+				site.applyJobs(newJob("rollup/{n}", "@hq/prices"))
+				call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+				site.requireIdle()
+				setLinkState(false)
+				if trigger == "taint" {
+					call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/prices"})
+				} else {
+					hq.appendReading("price/late", "{}")
+				}
+				advanceTime(time.Minute)
+				// The invalidation reaches the site, but the site's own does not reach hq.
+				site.store.UpdateMirror(t, hq.store)
+				advanceTime(time.Minute)
+				site.requireRunCount("site/rollup/1", 3)
+				id := site.createWant("site/plan")
+				advanceTime(4 * time.Second)
+				require.Equal(t, expected, site.getWant(id).State)
+			})
+		})
+	}
+}

@@ -17,13 +17,15 @@ import (
 type linkStatusStore struct {
 	api.Store
 	hasLostContact, isRetired atomic.Bool
+	// savedContact is the contact time that the node has kept.
+	savedContact atomic.Pointer[time.Time]
 }
 
 func (s *linkStatusStore) Status(ctx context.Context) (api.Status, error) {
 	status, err := s.Store.Status(ctx)
 	if s.hasLostContact.Load() {
 		position := status.Mirrors[0].Position
-		status.Mirrors = []api.MirrorStatus{{Realm: "hq", Position: position, SourcePosition: position, Retired: s.isRetired.Load()}}
+		status.Mirrors = []api.MirrorStatus{{Realm: "hq", Position: position, SourcePosition: position, Retired: s.isRetired.Load(), LastContact: s.savedContact.Load()}}
 	}
 	if s.isRetired.Load() {
 		status.Links = nil
@@ -32,7 +34,7 @@ func (s *linkStatusStore) Status(ctx context.Context) (api.Status, error) {
 }
 
 func TestCanceledRequestGetsNoRunAfterAChangeOfLeaderDuringASecondCut(t *testing.T) {
-	for _, variant := range []string{"want", "backfill", "want without a contact", "want of a retired realm"} {
+	for _, variant := range []string{"want", "backfill", "want without a contact", "want with a saved contact", "want of a retired realm"} {
 		t.Run(variant, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, site *testRealm) {
 				hq, prefix := startRealm(t, "hq"), buildtest.NewStore(t, "hq", time.Now)
@@ -58,6 +60,9 @@ func TestCanceledRequestGetsNoRunAfterAChangeOfLeaderDuringASecondCut(t *testing
 				require.Empty(t, site.readRuns())
 				site.stopNode()
 				store.hasLostContact.Store(variant != "want" && variant != "backfill")
+				if variant == "want with a saved contact" {
+					store.savedContact.Store(new(time.Now().Add(-3 * time.Second)))
+				}
 				site.startNode()
 				advanceTime(time.Minute)
 				require.Empty(t, site.readRuns())
@@ -159,5 +164,26 @@ func TestWantThatHadItsWholeBacklogAfterAShortCutRunsDuringTheNextOne(t *testing
 		site.store.RecordContact(hq.store)
 		advanceTime(time.Minute)
 		require.Equal(t, api.WantSatisfied, site.getWant(model.ImportedID("hq", id)).State)
+	})
+}
+
+func TestRecordedBacklogEndsWithARestoreOfItsOrigin(t *testing.T) {
+	runWithRestorableFleet(t, func(t *testing.T, fleet *restorableFleet, hq, site *testRealm) {
+		prefix := buildtest.NewStore(t, "hq", time.Now)
+		site.applyJobs(newJob("a"))
+		fleet.isShipping.Store(false)
+		id := hq.createWant("site/a")
+		backup := hq.store.CreateBackup()
+		prefix.Restore(t, backup)
+		for range 100 {
+			hq.appendReading("backlog", "{}")
+		}
+		advanceTime(time.Second)
+		site.store.UpdateMirror(t, prefix)
+		advanceTime(time.Minute)
+		require.Empty(t, site.readRuns())
+		fleet.isShipping.Store(true)
+		fleet.restoreRealm(hq, backup)
+		hq.awaitWant(id, api.WantSatisfied)
 	})
 }

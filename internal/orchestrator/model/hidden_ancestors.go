@@ -12,10 +12,11 @@ import (
 // TypeAncestorsImported has a HiddenAncestors. It needs format version 2, whose earlier releases skip it and its message.
 const TypeAncestorsImported = "AncestorsImported"
 
-// Prefixes of the IDs of the taints that replace an instance which is outdated or lost, but not wrong.
+// Prefixes of the reasons of the scheduler's taints that replace an instance which is outdated or lost, but not wrong.
+// They must not change: the reason is all that a cascade in another realm learns of its cause, also from a filtered mirror.
 const (
-	StaleTaintIDPrefix = GeneratedIDPrefix + "stale:"
-	LostTaintIDPrefix  = GeneratedIDPrefix + "lost:"
+	StaleReasonPrefix = "stale partitions, such as "
+	LostReasonPrefix  = "the output is lost, and "
 )
 
 // taintMessagePrefix precedes the ID of the taint in the Message of a PartitionTainted event.
@@ -71,16 +72,22 @@ func FormatTaintMessage(id, reason string) string {
 	return FormatMessage("%s%s: %s", taintMessagePrefix, id, reason)
 }
 
+// isReplacementMessage reports whether a result of FormatTaintMessage is that of a replacement, or of its cascade.
+func isReplacementMessage(message string) bool {
+	id, reason, _ := strings.Cut(strings.TrimPrefix(message, taintMessagePrefix), ": ")
+	taint := Taint{Header: Header{ID: id}}
+	return !taint.IsFromClient() && (strings.HasPrefix(reason, StaleReasonPrefix) || strings.HasPrefix(reason, LostReasonPrefix))
+}
+
 // findReplacement returns the record of the first taint of instance, if it has one and no taint since has declared its partition wrong.
 func (r Reader) findReplacement(instance api.Instance) (replacement PartitionHead, found bool, err error) {
 	record, err := r.ReadPartition(instance.Partition)
 	for ; err == nil && record.Version != api.NoStream; record, err = r.ReadPartitionAt(instance.Partition, record.Version-1) {
-		id := strings.TrimPrefix(record.Message, taintMessagePrefix)
 		switch {
 		case record.IsInstance(instance.RunID):
 			return replacement, found, nil
 		case record.recordedState != api.PartitionTainted:
-		case strings.HasPrefix(id, StaleTaintIDPrefix) || strings.HasPrefix(id, LostTaintIDPrefix):
+		case isReplacementMessage(record.Message):
 			replacement, found = record, true
 		default:
 			return PartitionHead{}, false, nil

@@ -29,6 +29,8 @@ type backlog struct {
 	// is imported, so later messages are younger. lastGrowth is the last one that an event followed without a cut.
 	sampled, imported, lastGrowth contactSample
 
+	// createdAt is the realm time of the first poll. A node that has restarted has the time of an earlier contact, but not the end that it reported.
+	createdAt time.Time
 	// linkSerial is that of the last poll. followsCut is true from a change of the link, or a long time without contact, until the backlog is imported.
 	// A new link starts with a current report; one that survives a stall does not.
 	linkSerial uint64
@@ -68,7 +70,7 @@ func (s *Scheduler) inheritBacklogs() {
 		mirror, current := s.topology.Statuses[origin], s.backlogs[origin]
 		isInContact := s.isInContact(mirror)
 		if current == nil {
-			current = &backlog{}
+			current = &backlog{createdAt: s.environment.RealmTime}
 			s.backlogs[origin] = current
 			if isInContact && mirror.Position < mirror.SourcePosition {
 				current.bounds = []backlogBound{{sourcePosition: mirror.SourcePosition, isInherited: true}}
@@ -151,8 +153,8 @@ func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 func (b *backlog) removeReachedBounds(mirror api.MirrorStatus, messages api.StreamPage, now time.Duration, isInContact bool) (found bool) {
 	for index := range b.bounds {
 		bound := &b.bounds[index]
-		// The log of the origin is shorter after its restore. Without contact, a node that has restarted knows only the end of the mirror.
-		if bound.isSourcePositionOutdated || isInContact && mirror.SourcePosition < bound.sourcePosition {
+		// The log of the origin is shorter after its restore.
+		if bound.isSourcePositionOutdated || isInContact && mirror.LastContact.After(b.createdAt) && mirror.SourcePosition < bound.sourcePosition {
 			bound.sourcePosition, bound.isSourcePositionOutdated = mirror.SourcePosition, now < bound.reportDeadline
 		}
 		if b.followsCut && isInContact && now < bound.reportDeadline {

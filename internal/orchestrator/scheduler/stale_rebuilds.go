@@ -149,11 +149,11 @@ func (s *Scheduler) rebuildStaleInstances() error {
 		}
 		if needsTaint {
 			paths = append(paths, strings.TrimPrefix(name, s.state.Realm+"/"))
-			reason = model.FormatMessage("stale partitions, such as %s: %s", name, s.state.Stale[name].Reason)
+			reason = model.FormatMessage("%s%s: %s", model.StaleReasonPrefix, name, s.state.Stale[name].Reason)
 		}
 	}
 	if len(paths) > 0 {
-		decision.CreateTaint(model.StaleTaintIDPrefix+s.generateID(), model.TaintCreated{Partition: s.state.Realm + "/" + formatList(paths), Reason: reason})
+		decision.CreateTaint(model.GeneratedIDPrefix+"stale:"+s.generateID(), model.TaintCreated{Partition: s.state.Realm + "/" + formatList(paths), Reason: reason})
 	}
 	s.hasDueRebuilds = s.addUnlessEmpty(decision)
 	return nil
