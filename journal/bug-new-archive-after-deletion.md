@@ -12,8 +12,12 @@ and works again if the objects are copied back. A catalog that starts later was 
 
 The realm ignores an upload whose catalog is shorter than the recorded one. So a segment now also ends where that catalog did; a quiet log would otherwise have blocked all others.
 
-A tester then found that a node could delete a released prefix while the new archive had only its first batch, after which no upload succeeded. A new epoch now drops such a catalog and starts after the prefix.
-Skipping every released prefix at once was rejected, because it gives up events that the nodes still have. `TestNewArchiveContinuesAfterADeletionDuringItsFirstUpload` fails without that. The dropped segments stay as orphans.
+A tester then found that a node could delete a released prefix while the new archive had only its first batch, after which no upload succeeded. The catalog now continues after the lost range.
+Skipping every released prefix at once was rejected, because it gives up events that the nodes still have. `TestNewArchiveContinuesAfterADeletionDuringItsFirstUpload` fails without that.
+
+**The first version of that lost events.** It dropped the catalog and started again. Another tester used an earlier copy of the archive as the new one, and all that the copy had became unreadable.
+The page now has one entry of a high level for the kept segments, and one for the gap. Appending the gap to the old entries would let a later combination span it, also in an earlier build.
+A fork is not resolved across such a gap. `TestNewArchiveKeepsTheSegmentsOfAnEarlierCopy` fails with the first version. The copy's pieces, which have less than one segment of each log, still count as lost.
 
 **Tests.** `TestNewArchiveStartsAfterADeletion`, and `TestNewArchiveContinuesAfterTheEventsThatWereLostWithThePreviousOne` on real processes, with a restore from the new archive.
 

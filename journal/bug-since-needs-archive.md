@@ -7,7 +7,8 @@
 **Cause.** The search for the time started with position 1 and the middle of the log.
 
 **Fix.** It first tests the first local event, and starts there if that is earlier.
+A second tester showed that a node outside the copysets has no such event, so it also tests the first one after the released prefix.
 
-**Test.** `TestReplaySinceALocalEventNeedsNoArchivedPrefix` fails without the fix.
+**Test.** `TestReplaySinceALocalEventNeedsNoArchivedPrefix` and `TestReplaySinceNeedsNoArchiveOnANodeWithoutLocalEvents` fail without the fix.
 
-**Cost.** One more read of a local block's headers. A node that lacks later segments of a placed mirror too can still need the archive.
+**Cost.** Up to two more reads of a block's headers.

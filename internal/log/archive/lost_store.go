@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
@@ -21,6 +22,9 @@ const newArchiveKey = "new-archive"
 
 // lostCatalogLevel is above the level of every entry of a catalog, and below that at which FindSegment starts.
 const lostCatalogLevel = math.MaxUint8 - 1
+
+// keptCatalogLevel is that of an entry for the segments that precede a lost range.
+const keptCatalogLevel = lostCatalogLevel - 1
 
 // ErrMissing refuses an empty mount point or the wrong bucket. Nodes would delete what they upload there, and lose it when the store returns.
 var ErrMissing = errors.New("the store lacks what this realm has archived; mount its filesystem or correct archive.url. " +
@@ -148,24 +152,25 @@ func (w *Writer) checkUploadsStored(ctx context.Context, uploads []*logUpload) e
 	})
 }
 
-// endsInLostPrefix reports whether a new archive cannot continue log, because the node has since deleted the next events. It must then skip that prefix.
-func endsInLostPrefix(log Log, sources []Source) bool {
-	return slices.ContainsFunc(sources, func(source Source) bool {
-		rest := eventlog.Range{First: max(1, log.Catalog.End.Position), Last: source.Deleted.Position}
-		return source.Name == log.Name && rest.First < rest.Last && rest.Last <= source.Inherited.End.Position && !source.Events.IsLocal(rest)
-	})
+// hasDeletedAfter reports whether the node has deleted events that follow position end, or the mark of end itself.
+func (s Source) hasDeletedAfter(end api.Position) bool {
+	return end < s.Deleted.Position && !s.Events.IsLocal(eventlog.Range{First: max(1, end), Last: s.Deleted.Position})
 }
 
-// skipLostPrefix starts the catalog of a new archive after the events that only the lost one had. Its first entry
+// endsInLostPrefix reports whether only the lost archive could confirm the end of log.
+func endsInLostPrefix(log Log, sources []Source) bool {
+	return slices.ContainsFunc(sources, func(source Source) bool { return source.Name == log.Name && source.hasDeletedAfter(log.End().Position) })
+}
+
+// skipLostPrefix continues the catalog of a new archive after the events that only the lost one had. Their entry
 // refers to the lost catalog, so a read of those events fails, and succeeds again if those objects are ever copied back.
 func (u *logUpload) skipLostPrefix(ctx context.Context) error {
-	deleted := u.source.Deleted
-	switch {
-	case u.log.Catalog.End.Position > 0 || deleted.Position == 0 || u.source.Events.IsLocal(eventlog.Range{First: 1, Last: deleted.Position}):
+	switch end := u.log.Catalog.End.Position; {
+	case !u.source.hasDeletedAfter(end):
 		return nil
-	case deleted.Position <= u.source.Inherited.End.Position && u.isNewArchive:
+	case u.source.Deleted.Position <= u.source.Inherited.End.Position && u.isNewArchive:
 		return u.startAfterLostCatalog(ctx, u.source.Inherited.lastKey)
-	case u.source.Inherited.End.Position == 0 && u.source.HasNoOtherSource:
+	case end == 0 && u.source.Inherited.End.Position == 0 && u.source.HasNoOtherSource:
 		return u.recoverUnrecordedPrefix(ctx)
 	}
 	return nil
@@ -203,15 +208,37 @@ func (u *logUpload) recoverUnrecordedPrefix(ctx context.Context) error {
 	return u.startAfterLostCatalog(ctx, u.directory+segmentsDirectory+"unknown")
 }
 
+// startAfterLostCatalog keeps the segments that the catalog has, as in an earlier copy of the archive.
+// It replaces their entries with one of keptCatalogLevel, so that extendPage never combines entries across the gap.
 func (u *logUpload) startAfterLostCatalog(ctx context.Context, lostKey string) error {
-	deleted := u.source.Deleted
-	lost := Entry{Key: lostKey, level: lostCatalogLevel}
-	lost.End = deleted
-	key := fmt.Sprintf("%s%s-%s-1-%d.lost", u.directory, u.findEpoch().formatSegmentPrefix(u.committed.sequence+1), u.source.Name, deleted.Position)
-	if err := u.createObject(ctx, key+pageSuffix, encodePage([]Entry{lost})); err != nil {
+	catalog, deleted := &u.log.Catalog, u.source.Deleted
+	page, err := u.config.Reader.loadPage(catalog.lastKey)
+	if err != nil {
 		return err
 	}
-	slog.Warn("the new archive lacks the events that only the lost one had", "log", u.source.Name, "last_lost_position", deleted.Position)
-	u.log.Catalog, u.log.pieces, u.scan.last = Catalog{End: deleted, lastKey: key}, nil, deleted.Position
+	if index := slices.IndexFunc(page, func(entry Entry) bool { return entry.level < keptCatalogLevel }); index >= 0 {
+		kept := Entry{Key: catalog.lastKey, level: keptCatalogLevel}
+		kept.After, kept.End = page[index].After, catalog.End
+		page = append(page[:index:index], kept)
+	}
+	lost := Entry{Key: lostKey, level: lostCatalogLevel}
+	lost.After, lost.End = catalog.End, deleted
+	key := fmt.Sprintf("%s%s-%s-%d-%d.lost", u.directory, u.findEpoch().formatSegmentPrefix(u.committed.sequence+1), u.source.Name, lost.After.Position+1, deleted.Position)
+	if err := u.createObject(ctx, key+pageSuffix, encodePage(append(slices.Clip(page), lost))); err != nil {
+		return err
+	}
+	slog.Warn("the new archive lacks the events that only the lost one had", "log", u.source.Name, "first_lost_position", lost.After.Position+1, "last_lost_position", deleted.Position)
+	catalog.End, catalog.lastKey, u.log.pieces, *u.scan = deleted, key, nil, segmentScan{last: deleted.Position}
 	return nil
+}
+
+// CheckNothingLost returns an error if the store is unreachable, or if catalog has lost events up to position end with an earlier archive.
+func (r *Reader) CheckNothingLost(catalog Catalog, end api.Position) error {
+	page, err := r.loadPage(catalog.lastKey)
+	for _, entry := range page {
+		if err == nil && entry.level == lostCatalogLevel && entry.After.Position < end {
+			_, err = r.FindSegment(catalog, entry.After.Position+1)
+		}
+	}
+	return err
 }

@@ -133,11 +133,8 @@ func (w *Writer) startEpoch(ctx context.Context, snapshot Snapshot) error {
 	if err == nil {
 		w.isNewArchive, err = w.checkStore(ctx, &next, snapshot, lacksCatalog)
 	}
-	if err == nil && w.isNewArchive {
-		next.logs = slices.DeleteFunc(next.logs, func(log Log) bool { return endsInLostPrefix(log, snapshot.Sources) })
-	}
 	for _, log := range next.logs {
-		if err == nil {
+		if err == nil && (!w.isNewArchive || !endsInLostPrefix(log, snapshot.Sources)) {
 			err = checkContinuity(log, snapshot.Sources)
 		}
 	}

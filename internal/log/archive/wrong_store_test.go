@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"os"
 	"path/filepath"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/objectstore"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 )
@@ -116,4 +120,28 @@ func TestTwoUnmountsDuringOneUploadCommitNothing(t *testing.T) {
 	point, err := config.Reader.LoadPoint(t.Context(), "hq", testHistory)
 	require.NoError(t, err)
 	require.NoError(t, config.Reader.Verify(t.Context(), point.Logs, 1, skipPacing))
+}
+
+func TestKnownIssueUnrecordedPrefixIsReadableOnceItsObjectsAreCopiedBack(t *testing.T) {
+	t.Parallel()
+	f := newSensorFixture(t, 1100)
+	deleted := f.archiveAndClean(f.newWriter(), 1100).Catalog.End
+	lost, lostKeys := f.store, f.listKeys("")
+	restored, err := eventlog.Open(vfs.NewMemory(), "/log", eventlog.Options{})
+	require.NoError(t, errors.Join(err, restored.SkipTo(deleted), restored.Append(f.events[deleted.Position:])))
+	end, err := restored.MarkAt(restored.End())
+	require.NoError(t, err)
+	f.store, f.history = new(objectstoretest.Memory), 2*testHistory
+	require.NoError(t, f.store.Create(t.Context(), newArchiveKey, nil))
+	logs, err := f.newWriter().Archive(t.Context(), Snapshot{
+		Sources:     []Source{{Name: "site.0", Events: restored, End: end, Deleted: deleted, HasNoOtherSource: true}},
+		EncodeState: func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false },
+	})
+	require.NoError(t, err)
+	for _, key := range lostKeys {
+		content, err := lost.Read(t.Context(), key)
+		require.NoError(t, errors.Join(err, f.store.Create(t.Context(), key, content)))
+	}
+	_, err = f.newReader(0, false).FindSegment(logs[0].Catalog, 1)
+	knownissue.ExpectFailure(t, err == nil, "a log that was restored without its catalog knows no key of the lost archive")
 }

@@ -106,14 +106,26 @@ func (l *Log) narrowToTimes(query *index.Query, filter api.Filter) error {
 	return nil
 }
 
+// ReleasedPrefix is a Locator that reads a prefix of its log from an archive.
+type ReleasedPrefix interface {
+	// FindReleasedEnd returns the last position that no node must have.
+	FindReleasedEnd() api.Position
+}
+
 // seekTimeWithin is SeekTime clamped to first and last+1. It tests those ends
 // first, so that later pages and polls do not search the whole log.
 func (l *Log) seekTimeWithin(first, last api.Position, target time.Time) (api.Position, error) {
 	isBefore := func(block *eventlog.Block, row int) bool { return block.Event(row).Time.Before(target) }
-	// The archive may be unreachable, so the first local event is tested before any absent one.
-	if absentEnd, isAbsent := l.FindExtentEnd(first); isAbsent && absentEnd < last {
-		if earlier, err := l.filterPositions([]api.Position{absentEnd + 1}, eventlog.Headers, isBefore); err == nil && len(earlier) > 0 {
-			first = absentEnd + 1
+	// The archive may be unreachable, so the first event that the nodes must have is tested before any earlier one.
+	if prefix, canRelease := l.Locator().(ReleasedPrefix); canRelease {
+		absentEnd, isAbsent := l.FindExtentEnd(first)
+		isAbsent = isAbsent || first > l.End()
+		for _, end := range []api.Position{absentEnd, prefix.FindReleasedEnd()} {
+			if isAbsent && first <= end && end < last {
+				if earlier, err := l.filterPositions([]api.Position{end + 1}, eventlog.Headers, isBefore); err == nil && len(earlier) > 0 {
+					first = end + 1
+				}
+			}
 		}
 	}
 	endsBefore, err := l.filterPositions([]api.Position{first, last}, eventlog.Headers, isBefore)

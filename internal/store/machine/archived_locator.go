@@ -36,6 +36,14 @@ func (l archiveLocator) convertError(err error) error {
 	return archiveError(fmt.Sprintf("cannot read log %s from the archive: %v", l.log.Name, err))
 }
 
+// checkNothingLost is archive.Reader.CheckNothingLost, and needs no store if end is 0.
+func (l archiveLocator) checkNothingLost(end api.Position) error {
+	if end == 0 {
+		return nil
+	}
+	return l.convertError(l.reader.CheckNothingLost(l.log.Catalog, end))
+}
+
 func (l archiveLocator) End() api.Position { return l.log.Catalog.End.Position }
 
 func (l archiveLocator) Locate(position api.Position) (eventlog.Range, indexedlog.SegmentReader, error) {
@@ -128,6 +136,14 @@ func (l *mirrorLocator) describeDeletedPrefix() ArchivedLog {
 		return ArchivedLog{}
 	}
 	return l.machine.View().ArchivedLog(history.LogName())
+}
+
+// FindReleasedEnd implements indexedlog.ReleasedPrefix.
+func (l *mirrorLocator) FindReleasedEnd() api.Position {
+	if history := l.findNewest(); history != nil {
+		return history.Placement.Released().Position
+	}
+	return 0
 }
 
 // FindUnfilteredEnd implements export.ArchivedPrefix.

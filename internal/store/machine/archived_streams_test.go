@@ -10,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/export"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
@@ -162,4 +163,82 @@ func TestKnownIssueForkIsResolvedAfterItsSharedPrefixWasLostWithTheArchive(t *te
 		require.ErrorContains(t, err, "from the archive")
 	}
 	knownissue.ExpectFailure(t, err == nil, "a resolution copies the shared prefix, which only the lost archive had")
+}
+
+func copyObjects(t *testing.T, source, target *objectstoretest.Memory, substring string) {
+	for object, err := range source.List(t.Context(), "hq/", "") {
+		require.NoError(t, err)
+		if strings.Contains(object.Key, substring) {
+			content, err := source.Read(t.Context(), object.Key)
+			require.NoError(t, errors.Join(err, target.Replace(t.Context(), object.Key, content)))
+		}
+	}
+}
+
+// restartWith restarts the node with empty caches on objects, which it declares a new archive.
+func (r *archivedRealm) restartWith(objects *objectstoretest.Memory, manifest []byte) {
+	mirror, err := r.MirrorLog("site")
+	require.NoError(r.t, err)
+	_, err = mirror.Sync()
+	require.NoError(r.t, errors.Join(err, r.Close(), objects.Replace(r.t.Context(), "new-archive", nil)))
+	r.objects = objects
+	r.openNode(r.fs)
+	require.NoError(r.t, r.Restore(manifest))
+}
+
+func TestNewArchiveKeepsTheSegmentsOfAnEarlierCopy(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.site = machinetest.NewRealm(t, "site", 6000)
+	readAfter := func(position api.Cursor) error {
+		_, err := r.View().ReadEvents(api.ReadEventsRequest{Realm: "site", After: position, History: api.CurrentHistory, Limit: 10})
+		return err
+	}
+	// The second copy already has a gap.
+	var lostStores []*objectstoretest.Memory
+	for _, end := range []api.Position{1100, 3700} {
+		r.Mirror(r.site, end)
+		r.Commit(r.uploadView())
+		earlierCopy := new(objectstoretest.Memory)
+		copyObjects(t, r.objects, earlierCopy, "")
+		r.Mirror(r.site, end+1600)
+		r.Commit(r.uploadView())
+		r.Commit(machine.EncodeRelease("site.0", r.View().ArchivedLog("site.0").Catalog.End))
+		manifest := r.SaveCheckpoint()
+		require.NoError(t, errors.Join(r.DropReleased(), r.DropDeletedFiles()))
+		lostStores = append(lostStores, r.objects)
+		r.restartWith(earlierCopy, manifest)
+		r.Mirror(r.site, end+1610)
+		r.Commit(r.uploadView())
+		require.Equal(t, end+1610, r.View().ArchivedLog("site.0").Mark.Position)
+		require.NoError(t, errors.Join(readAfter(0), readAfter(api.Cursor(end)-200)))
+		require.True(t, event.IsLost(readAfter(api.Cursor(end)+100)))
+	}
+	require.True(t, event.IsLost(readAfter(1200)))
+
+	lineage, err := r.View().Lineage("site")
+	require.NoError(t, err)
+	r.Commit(machine.EncodeFork("site", 0, "conflict", append(lineage, machine.Incarnation{ID: "restored", ParentID: lineage[0].ID, Parent: r.site.ReadMark(5300)})))
+	_, _, err = r.View().PlanForkResolution("site", "")
+	require.ErrorContains(t, err, "from the archive", "no node could copy the shared prefix")
+
+	for _, lost := range lostStores {
+		copyObjects(t, lost, r.objects, "/segments/")
+	}
+	r.restartWith(r.objects, r.SaveCheckpoint())
+	require.Len(t, r.Replay(api.ReadEventsRequest{Realm: "site"}), 5310)
+}
+
+func TestReplaySinceNeedsNoArchiveOnANodeWithoutLocalEvents(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.site = machinetest.NewRealm(t, "site", 2300)
+	r.site.AppendEvents("later", 100)
+	r.mirrorAndDelete(1200)
+	_, manifest := r.mirrorAndDelete(1200)
+	recent := r.Replay(api.ReadEventsRequest{Realm: "site", After: 2399, History: api.CurrentHistory})
+	r.openNode(vfs.NewMemory())
+	require.NoError(t, r.Install(t.Context(), manifest))
+	r.objects.Intercept = func(_, key string, _ func() error) error { return errors.New("unreachable: " + key) }
+	page, err := r.View().WithRemoteMirrors().ReadEvents(api.ReadEventsRequest{Realm: "site", Filter: api.Filter{Since: recent[0].Time}})
+	require.NoError(t, err)
+	require.Equal(t, recent[0].ID, page.Events[len(page.Events)-1].ID)
 }

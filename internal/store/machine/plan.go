@@ -65,6 +65,9 @@ func (v *View) PlanForkResolution(origin, archive string) (_ []byte, _ api.ForkR
 		return nil, api.ForkResolution{}, api.Errorf(api.CodeFailedPrecondition, "archive name %q is the name of a configured mirror", archive)
 	}
 	base, err := findForkBase(history, log)
+	if archived := v.machine.openArchived(history.LogName()); err == nil && archived.reader != nil {
+		err = archived.checkNothingLost(min(base.Position, history.Placement.Released().Position))
+	}
 	resolution := api.ForkResolution{Realm: origin, Archive: archive, ArchivePosition: history.Watermark.Position, SharedPosition: base.Position}
 	return encodeResolveFork(history.Origin, archive, base), resolution, err
 }
