@@ -18,6 +18,7 @@ Skipping every released prefix at once was rejected, because it gives up events 
 **The first version of that lost events.** It dropped the catalog and started again. Another tester used an earlier copy of the archive as the new one, and all that the copy had became unreadable.
 The page now has one entry of a high level for the kept segments, and one for the gap. Appending the gap to the old entries would let a later combination span it, also in an earlier build.
 A fork is not resolved across such a gap. `TestNewArchiveKeepsTheSegmentsOfAnEarlierCopy` fails with the first version. The copy's pieces, which have less than one segment of each log, still count as lost.
+The tester's script reads a stream whose lookup crosses the gap, which stays `unavailable`; a replay gets those events.
 
 **Tests.** `TestNewArchiveStartsAfterADeletion`, and `TestNewArchiveContinuesAfterTheEventsThatWereLostWithThePreviousOne` on real processes, with a restore from the new archive.
 
