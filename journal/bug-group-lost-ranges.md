@@ -40,8 +40,25 @@ That request, and the realm's state, are the same as after a single restore. The
 every ordinary restore would then make each stopped member discard all its results, which it cannot rebuild once retention has deleted events.
 The refusal now states its assumption. `TestKnownIssueMemberThatJoinsAfterASecondRestoreLearnsAllLostEvents` shows it.
 
-## Still open: the loss of another realm
+## The loss of another realm
 
-A tester showed that a stopped member is not told about a site's fork once another member has reset the group. The history of a join is that of the group's realm, and the reset removes the only other trace.
-No fix was built. The group would have to keep the ranges of past resets, which earlier members drop from their snapshots, and a join would have to name the last reset that it knows.
-Tokens from `LoadTokens` are checked against every realm. `TestKnownIssueStoppedMemberLearnsTheLossOfAnotherRealmAfterAReset` shows it.
+A tester showed that a stopped member is not told about a site's fork once another member has reset the group. The history of a join was that of the group's realm, and the reset removed the only other trace.
+
+A reset to any target now numbers the losses that it passes, and the group's snapshots keep the last 255. The history of a join has the last number in its low 8 bits, which are 0 for a realm's own history.
+So an application still stores one value, and a join reports the next loss after it. `TestStoppedMemberLearnsTheLossOfAnotherRealmAfterAReset` failed before.
+
+Telling a member later is safe only if the new events in that range arrive again. That needed two more changes:
+
+- The reset rewinds every shard that is past the range's start. One without a lost event could have continued in the new history (`TestResetRepeatsTheNewEventsOfALostRangeInEveryShard`).
+- Running members join again. A first design refused all of them, which would end programs that keep no history, and leave an HTTP member that resets and polls again in a loop.
+  A poll now gets `404`, and only a Go member that uses its history is refused.
+
+Deriving the value from the resolved forks needs no state, but would stop every group at each fork, whether or not it has processed a lost event.
+
+Earlier members ignore the new fields and drop them from their snapshots, so with one of them in the group a loss can still go unreported. So can one that precedes a deletion of the group or a restore of its realm.
+
+Cost: a program that always passes one history must pass the new one after such a reset. A reset to the start or the end reads once for each distinct token.
+
+## A group that was deleted after a restore
+
+The same tester showed that a join which creates the group again ignored its history. It is now checked like any other. `TestMemberThatCreatesADeletedGroupLearnsItsLostEvents` failed before.

@@ -20,6 +20,8 @@ type group struct {
 	// history is that of the connected realm, and never changes once it is set. lastRecord locates the record with state.version.
 	history    api.HistoryID
 	lastRecord history.Point
+	// joinHistory is set by joinGroup; see Member.History.
+	joinHistory api.HistoryID
 	// status was received at statusAt, statusDelay after its request.
 	status      api.Status
 	statusAt    time.Time
@@ -118,13 +120,13 @@ func (g *group) pinHistory(ctx context.Context, latest api.HistoryID) error {
 	return g.newHistoryError(ctx, g.history, "in which this member joined", "join again")
 }
 
-// checkLastHistory refuses an application that has last read in another history than g.history, unless lastRead is not specific.
+// checkLastHistory refuses an application that has last read in another history than g.history or before a passed loss, unless lastRead is not specific.
 // The records of the group cannot show that: a second restore keeps none of the history in between, and another member may have reset the group.
 func (g *group) checkLastHistory(ctx context.Context, lastRead api.HistoryID) error {
-	if !history.IsSpecific(lastRead) || lastRead == g.history {
-		return nil
+	if !history.IsSpecific(lastRead) || history.RemoveBranch(lastRead) == g.history {
+		return g.checkPassedLosses(lastRead)
 	}
-	return g.newHistoryError(ctx, lastRead, "in which this application has last read", fmt.Sprintf("run it once with history %s (--history)", g.history))
+	return g.newHistoryError(ctx, history.RemoveBranch(lastRead), "in which this application has last read", formatHistoryAdvice(g.history))
 }
 
 // newHistoryError returns the refusal of a member that has read in the history earlier. The message has relation and lastStep.

@@ -24,7 +24,7 @@ type Options struct {
 	api.GroupSettings
 	// MemberName starts the member's ID, and need not be unique. The default is the host name.
 	MemberName string
-	// History is the Member.History of the application's last run. After a restore of the connected realm, the join is then refused with the range that this application has lost there.
+	// History is the Member.History of the application's last run. After a restore of the connected realm, or a reset past the loss of another, the join is then refused with the range that this application has lost.
 	// To create the group in a restored realm, which may have lost all its records, it must be the new history, or api.CurrentHistory for a name that has never been used.
 	History api.HistoryID
 	// Wait continues with live events. Without it, ReadPages ends once the member has its share of the shards and has read them to the head.
@@ -75,6 +75,9 @@ type Member struct {
 	mutex       sync.Mutex
 	session     *session
 	leaseExpiry time.Time
+	// joinHistory is the result of History. With isHistoryInUse the application keeps it, so it must not change.
+	joinHistory    api.HistoryID
+	isHistoryInUse bool
 }
 
 // session is the time in which the shards of a member do not change. Member.mutex guards the fields from isStarted on.
@@ -107,6 +110,7 @@ func Join(ctx context.Context, store api.Store, name string, options Options) (*
 	}
 	options.GroupSettings = *joined.state.settings
 	m := &Member{id: id, store: store, options: options, group: joined, reportNeeded: make(chan struct{}, 1)}
+	m.joinHistory, m.isHistoryInUse = joined.joinHistory, history.IsSpecific(options.History)
 	m.lifetime, m.cancelLifetime = context.WithCancelCause(context.WithoutCancel(ctx))
 	m.startSession()
 	m.reporter.Go(m.reportContinuously)
@@ -116,8 +120,14 @@ func Join(ctx context.Context, store api.Store, name string, options Options) (*
 // ID returns the member's ID in the group's status.
 func (m *Member) ID() string { return m.id }
 
-// History returns the history of the connected realm in which the member reads. It is the Options.History of the application's next run.
-func (m *Member) History() api.HistoryID { return parseMemberHistory(m.id) }
+// History returns the Options.History of the application's next run. It identifies the history of the connected realm
+// in which the member reads, and the last loss of another realm that a reset has passed.
+func (m *Member) History() api.HistoryID {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isHistoryInUse = true
+	return m.joinHistory
+}
 
 // ReadPages yields the events of the member's shards, in order per stream. With Wait it retries transient errors. Shards move only
 // when every delivered event is acknowledged, so an acknowledgement must not wait for a further page.

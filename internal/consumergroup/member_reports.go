@@ -44,7 +44,7 @@ func (m *Member) sendReport(ctx context.Context) error {
 		return err
 	}
 	if sent.isDrained && !m.group.state.hasMember(m.id) {
-		if err := m.group.updateState(ctx, func(next *state) error { return m.group.admitMember(next, m.id, m.options.GroupSettings) }); err != nil {
+		if err := m.group.updateState(ctx, m.rejoinGroup); err != nil {
 			return err
 		}
 	}
@@ -54,6 +54,21 @@ func (m *Member) sendReport(ctx context.Context) error {
 	})
 	m.changed.Broadcast()
 	return m.group.detectFailures(ctx, m.id)
+}
+
+// rejoinGroup refuses an application that keeps its history if a reset has passed a loss since that.
+// Its next join would report the loss too, but it would then have derived results from the new events of that range.
+func (m *Member) rejoinGroup(next *state) error {
+	if err := m.group.admitMember(next, m.id, m.options.GroupSettings); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isHistoryInUse {
+		return m.group.checkPassedLosses(m.joinHistory)
+	}
+	m.joinHistory = m.group.getJoinHistory()
+	return nil
 }
 
 // buildReport also returns the function that records, under the mutex, that the group has the report.

@@ -39,6 +39,7 @@ func joinGroup(ctx context.Context, store api.Store, name, memberName string, se
 	}
 	id = memberName + "-" + strings.ToLower(rand.Text()[:randomCharacters]) + memberHistorySeparator + g.history.String()
 	return g, id, g.updateState(ctx, func(next *state) error {
+		g.joinHistory = g.getJoinHistory()
 		if next.settings != nil {
 			if err := g.checkLastHistory(ctx, confirmed); err != nil {
 				return err
@@ -59,9 +60,12 @@ func joinGroup(ctx context.Context, store api.Store, name, memberName string, se
 	})
 }
 
-// checkCreatable is checkUsable for a group that does not exist. One that was deleted in the latest history has lost no record.
+// checkCreatable is checkUsable for a group that does not exist. One that was deleted in the latest history has lost no record, but an application may have.
 func (g *group) checkCreatable(ctx context.Context, confirmed api.HistoryID) error {
 	if g.lastRecord.History == g.history {
+		return g.checkLastHistory(ctx, confirmed)
+	}
+	if history.RemoveBranch(confirmed) == g.history {
 		return nil
 	}
 	_, err := CheckLostSaves(ctx, g.store, g.streamName(), confirmed)
@@ -110,7 +114,7 @@ func (g *group) submitReport(ctx context.Context, sent report) error {
 			made.token = made.scanned
 		}
 		hasAdvanced := next.saveProgress(sent.id, made)
-		if sent.isLeaving {
+		if sent.isLeaving || sent.isDrained && own.MustRejoin {
 			delete(next.members, sent.id)
 			return nil
 		}

@@ -18,6 +18,8 @@ type Poller struct {
 	Store    api.Store
 	Group    string
 	MemberID string
+	// joinHistory is set only by JoinPoller.
+	joinHistory api.HistoryID
 }
 
 // Receipt identifies the events of one answer of Poll.
@@ -41,11 +43,11 @@ func JoinPoller(ctx context.Context, store api.Store, name, memberName string, s
 	if err != nil {
 		return Poller{}, settings, err
 	}
-	return Poller{store, name, id}, *joined.state.settings, nil
+	return Poller{store, name, id, joined.joinHistory}, *joined.state.settings, nil
 }
 
-// History is as Member.History.
-func (p Poller) History() api.HistoryID { return parseMemberHistory(p.MemberID) }
+// History is as Member.History, for a result of JoinPoller.
+func (p Poller) History() api.HistoryID { return p.joinHistory }
 
 // Renew acknowledges the events of receipt, unless it is empty, and renews the lease.
 func (p Poller) Renew(ctx context.Context, receipt Receipt) error {
@@ -74,7 +76,7 @@ func (p Poller) submitReport(ctx context.Context, g *group, sent report) error {
 	if err := g.submitReport(ctx, sent); err != nil || sent.isLeaving || g.state.hasMember(p.MemberID) {
 		return err
 	}
-	return api.Errorf(api.CodeNotFound, "group %q has no member %.200q: it has left, or its lease has expired; join again", p.Group, p.MemberID)
+	return api.Errorf(api.CodeNotFound, "group %q has no member %.200q: it has left, its lease has expired, or a reset has passed lost events; join again", p.Group, p.MemberID)
 }
 
 // Poll acknowledges the events of receipt, unless it is empty, and releases the shards that others are to get. It returns

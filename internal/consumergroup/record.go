@@ -35,6 +35,8 @@ type record struct {
 	Removed    []string           `json:"removed,omitempty"`
 	Origins    map[string]int     `json:"origins,omitempty"`
 	Shards     []equalShards      `json:"shards,omitempty"`
+	// PassedLosses is set only in a snapshot.
+	PassedLosses []passedLoss `json:"passed_losses,omitempty"`
 }
 
 // equalShards stores a value once. With api.ShardByStream, the shards of one member have the same token.
@@ -76,12 +78,13 @@ func subtractMap[Value comparable](entries, known map[string]Value) map[string]V
 // encodeChange returns nil if after equals before.
 func encodeChange(before, after *state) ([]byte, error) {
 	change := buildRecord(before, after)
-	if before.settings == after.settings && len(change.Members)+len(change.Removed)+len(change.Origins)+len(change.Shards) == 0 {
+	needsSnapshot := before.settings != after.settings || !slices.Equal(before.passedLosses, after.passedLosses)
+	if !needsSnapshot && len(change.Members)+len(change.Removed)+len(change.Origins)+len(change.Shards) == 0 {
 		return nil, nil
 	}
-	if before.settings != after.settings || (before.version+1)%snapshotInterval == 0 {
+	if needsSnapshot || (before.version+1)%snapshotInterval == 0 {
 		change = buildRecord(&state{}, after)
-		change.IsSnapshot, change.Settings = true, after.settings
+		change.IsSnapshot, change.Settings, change.PassedLosses = true, after.settings, after.passedLosses
 	}
 	return json.Marshal(change)
 }
@@ -94,6 +97,7 @@ func (s *state) applyEvent(event *api.Event) bool {
 	}
 	if change.IsSnapshot {
 		s.replaceGroup(change.Settings)
+		s.passedLosses = change.PassedLosses
 	} else if s.settings == nil {
 		return false
 	}

@@ -47,9 +47,14 @@ func (g *group) resetShards(ctx context.Context, next *state, target api.GroupRe
 	if hasRealms {
 		target = api.ResetToSaved
 	}
+	var rewindErr error
 	for index := 0; err == nil && index < len(next.shards); index++ {
 		item := &next.shards[index]
 		item.Epoch = next.version + 1
+		// Every target records the losses, but only api.ResetToSaved fails for a token that cannot be checked.
+		if _, isKnown := rewound[item.Token]; !isKnown && rewindErr == nil {
+			rewound[item.Token], rewindErr = g.rewindBeforeLost(ctx, decodeToken(item.Token), filter, losses)
+		}
 		switch target {
 		case api.ResetToStart:
 			item.Token = ""
@@ -58,16 +63,27 @@ func (g *group) resetShards(ctx context.Context, next *state, target api.GroupRe
 				item.Token = advanceToken(history.Token{}, head, next.listOrigins(index))
 			}
 		case api.ResetToSaved:
-			if _, isKnown := rewound[item.Token]; !isKnown {
-				rewound[item.Token], err = g.rewindBeforeLost(ctx, decodeToken(item.Token), filter, losses)
-			}
-			item.Token = rewound[item.Token]
+			item.Token, err = rewound[item.Token], rewindErr
 		default:
 			err = api.Errorf(api.CodeInvalidArgument, "target %.80q must be %s, %s or %s", target, api.ResetToStart, api.ResetToEnd, api.ResetToSaved)
 		}
 	}
-	if err != nil || target != api.ResetToSaved {
+	if err != nil {
 		return err
+	}
+	g.recordLosses(next, losses)
+	if target != api.ResetToSaved {
+		return nil
+	}
+	// A shard that had no lost event may have continued with new ones, whose results are discarded with the range.
+	for index := range next.shards {
+		token := decodeToken(next.shards[index].Token)
+		for realm, first := range losses {
+			if token.FindPoint(realm).Position >= first {
+				rewindPoint(&token, realm, first)
+				next.shards[index].Token = token.Encode()
+			}
+		}
 	}
 	if g.lastRecord.History != g.history {
 		addLoss(losses, g.status.Realm, g.lastRecord.Position+1)
@@ -112,14 +128,19 @@ func (g *group) rewindBeforeLost(ctx context.Context, token history.Token, filte
 			return "", err
 		}
 		addLoss(losses, lost.Realm, lost.First)
-		shared := history.Point{Realm: lost.Realm, History: api.CurrentHistory, Position: lost.First - 1}
-		if shared.Position > 0 {
-			// Without its holder, a point in a filtered copy would cover the earlier events that are exported late.
-			shared.Holder = token.FindPoint(lost.Realm).Holder
-		}
-		replacePoint(&token, shared)
-		token.Cursor = 0
+		rewindPoint(&token, lost.Realm, lost.First)
 	}
+}
+
+// rewindPoint moves the point of realm before firstLost.
+func rewindPoint(token *history.Token, realm string, firstLost api.Position) {
+	shared := history.Point{Realm: realm, History: api.CurrentHistory, Position: firstLost - 1}
+	if shared.Position > 0 {
+		// Without its holder, a point in a filtered copy would cover the earlier events that are exported late.
+		shared.Holder = token.FindPoint(realm).Holder
+	}
+	replacePoint(token, shared)
+	token.Cursor = 0
 }
 
 // Delete removes the group name with its settings and tokens. Running members get api.CodeNotFound.

@@ -70,7 +70,7 @@ func (o *deliveryOracle) runMember(ctx context.Context, member *Member) {
 
 func (o *deliveryOracle) runPoller(ctx context.Context, store api.Store, settings api.GroupSettings) {
 	var receipt Receipt
-	for poller := (Poller{store, groupName, "none"}); notify.Sleep(ctx, retryInterval) == nil; {
+	for poller := (Poller{Store: store, Group: groupName, MemberID: "none"}); notify.Sleep(ctx, retryInterval) == nil; {
 		events, next, err := poller.Poll(ctx, receipt, 20, 5*time.Second)
 		if api.CodeOf(err) == api.CodeNotFound {
 			if joined, _, err := JoinPoller(ctx, store, groupName, "poller", settings, 0); err == nil {

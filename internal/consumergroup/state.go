@@ -30,11 +30,15 @@ type state struct {
 	// origins has the shard index of each origin, for api.ShardByOrigin. An entry never changes.
 	origins map[string]int
 	shards  []shard
+	// passedLosses is in the order of the resets. Its elements are never modified.
+	passedLosses []passedLoss
 }
 
 type lease struct {
 	RenewedAt   time.Time `json:"renewed_at"`
 	SuspectedAt time.Time `json:"suspected_at,omitzero"`
+	// MustRejoin says that a reset has passed a loss since the join. The member is removed once it is drained.
+	MustRejoin bool `json:"must_rejoin,omitzero"`
 }
 
 func (l lease) isSuspected() bool { return !l.SuspectedAt.IsZero() }
@@ -49,7 +53,7 @@ type shard struct {
 }
 
 func (s *state) clone() state {
-	next := state{version: s.version, settings: s.settings, members: map[string]lease{}, origins: map[string]int{}, shards: slices.Clone(s.shards)}
+	next := state{version: s.version, settings: s.settings, members: map[string]lease{}, origins: map[string]int{}, shards: slices.Clone(s.shards), passedLosses: s.passedLosses}
 	maps.Copy(next.members, s.members)
 	maps.Copy(next.origins, s.origins)
 	return next
@@ -145,12 +149,15 @@ func (s *state) addMember(id string, now time.Time) {
 	s.renewLease(id, now)
 }
 
-func (s *state) renewLease(id string, now time.Time) { s.members[id] = lease{RenewedAt: now} }
+func (s *state) renewLease(id string, now time.Time) {
+	s.members[id] = lease{RenewedAt: now, MustRejoin: s.members[id].MustRejoin}
+}
 
 func (s *state) suspectMembers(ids []string, now time.Time) {
 	for _, id := range ids {
 		if current := s.members[id]; !current.isSuspected() {
-			s.members[id] = lease{RenewedAt: current.RenewedAt, SuspectedAt: now}
+			current.SuspectedAt = now
+			s.members[id] = current
 		}
 	}
 }

@@ -197,25 +197,53 @@ func TestKnownIssueMemberThatJoinsAfterASecondRestoreLearnsAllLostEvents(t *test
 	knownissue.ExpectFailure(t, f.joinGroup(http.StatusConflict, 0).Error.Lost.First <= f.lost.Position, "a join without a history is the same request as after a single restore")
 }
 
-func TestKnownIssueStoppedMemberLearnsTheLossOfAnotherRealmAfterAReset(t *testing.T) {
+func TestMemberThatCreatesADeletedGroupLearnsItsLostEvents(t *testing.T) {
+	f := startRepeatedRestore(t)
+	f.requireSuccess("site-01", "group", "delete", "model", "--yes")
+	require.Greater(t, f.joinGroup(http.StatusConflict, f.lastKept.History).Error.Lost.First, f.lastKept.Position)
+	f.joinGroup(http.StatusOK, f.appendBatch(300, 1).History)
+}
+
+func TestStoppedMemberLearnsTheLossOfAnotherRealmAfterAReset(t *testing.T) {
 	local := startRestoreFleet(t, 1)
 	local.forkSite()
-	store := local.NewClient("hq")
-	stopped, err := client.JoinGroup(t.Context(), store, "model", client.GroupOptions{})
-	require.NoError(t, err)
-	for page, err := range stopped.ReadPages(t.Context()) {
-		require.NoError(t, err)
-		stopped.Acknowledge(page.Events[len(page.Events)-1])
+	store, histories := local.NewClient("hq"), map[string]api.HistoryID{}
+	runMember := func(name string, history api.HistoryID) (api.HistoryID, error) {
+		member, err := client.JoinGroup(t.Context(), store, name, client.GroupOptions{History: history})
+		if err != nil {
+			return 0, err
+		}
+		defer func() { require.NoError(t, member.Close()) }()
+		for page, err := range member.ReadPages(t.Context()) {
+			if err != nil {
+				return 0, err
+			}
+			member.Acknowledge(page.Events[len(page.Events)-1])
+		}
+		return member.History(), nil
 	}
-	require.NoError(t, stopped.Close())
+	for _, target := range []string{"saved", "start", "end"} {
+		history, err := runMember(target, 0)
+		require.NoError(t, err)
+		histories[target] = history
+	}
 	local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
 	local.requireMirrored("hq", "site-01")
-	local.requireFailure("failed_precondition", "hq", "replay", "--group", "model")
-	local.requireSuccess("hq", "group", "reset", "model", "--to", "saved", "--yes")
 
-	restarted, err := client.JoinGroup(t.Context(), store, "model", client.GroupOptions{History: stopped.History()})
-	if err == nil {
-		require.NoError(t, restarted.Close())
+	for target, history := range histories {
+		_, err := runMember(target, history)
+		lost := api.AsError(err, api.CodeInternal).Lost
+		require.Equal(t, "site-01", lost.Realm)
+		local.requireSuccess("hq", "group", "reset", target, "--to", target, "--yes")
+		latest, err := runMember(target, 0)
+		require.NoError(t, err)
+
+		_, err = runMember(target, history)
+		require.Equal(t, api.CodeFailedPrecondition, api.CodeOf(err), "%v", err)
+		require.Equal(t, &api.LostRange{Realm: "site-01", First: lost.First}, api.AsError(err, api.CodeInternal).Lost)
+		require.ErrorContains(t, err, "run it once with history "+latest.String())
+		local.requireSuccess("hq", "replay", "--group", target, "--history", latest.String())
+		local.requireSuccess("hq", "group", "delete", target, "--yes")
+		local.requireSuccess("hq", "replay", "--group", target, "--history", latest.String())
 	}
-	knownissue.ExpectFailure(t, api.CodeOf(err) == api.CodeFailedPrecondition, "the history of a join is that of the group's realm, which a fork of a mirror does not change")
 }
