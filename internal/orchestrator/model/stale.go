@@ -8,7 +8,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 )
 
-// MaxStalePartitions bounds State.Stale. At the limit, the search for further ones waits.
+// MaxStalePartitions bounds State.Stale. At the limit, the search for further ones waits, and rebuilds start without their delay.
 const MaxStalePartitions = MaxOpenWants / 2
 
 // PartitionStale says that the run RunID has built, or is building, an instance that is to be replaced.

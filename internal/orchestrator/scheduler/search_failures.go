@@ -43,14 +43,17 @@ func (s *Scheduler) releaseSearchedJobs() {
 }
 
 // visitUnsearchedJobs calls visit with the searched position of each job in unsearchedJobs that builds a local partition in the lineage of names.
+// While the search is suspended, it does so for each job with sources too.
 func (s *Scheduler) visitUnsearchedJobs(names []string, visit func(searchedPosition api.Position)) error {
-	if len(s.unsearchedJobs) == 0 {
+	if len(s.unsearchedJobs) == 0 && !s.isSearchSuspended() {
 		return nil
 	}
 	return s.visitLineage(names, func(name string, _ model.PartitionHead) error {
 		if job, _ := s.state.ActiveJobs().FindJob(name); job != nil && partition.Realm(name) == s.state.Realm {
 			if position, found := s.unsearchedJobs[job.Key]; found {
 				visit(position)
+			} else if s.isSearchSuspended() && len(job.Spec.Sources) > 0 {
+				visit(s.searchedPosition)
 			}
 		}
 		return nil

@@ -51,8 +51,11 @@ func (s *Scheduler) findCurrentEnd(name string, resolution model.Resolution) (ap
 }
 
 func (s *Scheduler) isSearchActive() bool {
-	return len(s.state.SourcePositions) > 0 && len(s.state.Stale) < model.MaxStalePartitions
+	return len(s.state.SourcePositions) > 0 && !s.isSearchSuspended()
 }
+
+// isSearchSuspended is true while State.Stale is full. Only the wants that depend on a job with sources then wait for the search.
+func (s *Scheduler) isSearchSuspended() bool { return len(s.state.Stale) >= model.MaxStalePartitions }
 
 // visitStaleInstances is visitLineage for the stale instances that can be rebuilt.
 func (s *Scheduler) visitStaleInstances(names []string, visit func(name string, runPosition api.Position)) error {

@@ -53,7 +53,7 @@ func (s *Scheduler) planStaleInstances(isPollDue bool) {
 			return
 		}
 	}
-	if (s.isSearchDue || s.search.hasBacklog()) && len(s.state.Stale) < model.MaxStalePartitions {
+	if (s.isSearchDue || s.search.hasBacklog()) && !s.isSearchSuspended() {
 		s.isSearchDue = false
 		s.attemptStep(staleSearchKey, s.searchStaleInstances)
 	}
@@ -80,7 +80,7 @@ func (s *Scheduler) isRebuildDue(name string, stale *model.Stale) bool {
 		// Such partitions must not fill model.MaxStalePartitions, which would stop the search.
 		return s.environment.RealmTime.Sub(stale.Since) >= jobAbsenceTimeout || len(s.state.Stale) > model.MaxStalePartitions/2
 	}
-	if stale.Immediate || timer.isAwaited {
+	if stale.Immediate || timer.isAwaited || s.isSearchSuspended() {
 		return true
 	}
 	if now < timer.reservedUntil {
@@ -134,13 +134,13 @@ func (s *Scheduler) rebuildStaleInstances() error {
 		due = slices.DeleteFunc(due, func(name string) bool { return !s.isRebuildDue(name, s.state.Stale[name]) })
 	}
 	s.hasDueRebuilds = false
-	if len(due) == 0 || s.countOpen(model.KindWant) >= model.MaxOpenWants/2 {
+	// The open wants may all wait for a rebuild, so their count does not delay one that is awaited.
+	if awaited := slices.DeleteFunc(slices.Clone(due), func(name string) bool { return !s.rebuildTimers[name].isAwaited }); len(awaited) > 0 {
+		due = awaited
+	} else if len(due) == 0 || s.countOpen(model.KindWant) >= s.getRebuildWantLimit() {
 		return nil
 	}
 	slices.Sort(due)
-	if awaited := slices.DeleteFunc(slices.Clone(due), func(name string) bool { return !s.rebuildTimers[name].isAwaited }); len(awaited) > 0 {
-		due = awaited
-	}
 	decision, reason := s.newDecision(staleRebuildKey), ""
 	for _, name := range due[:min(len(due), maxRebuildsPerTaint)] {
 		needsTaint, err := s.handleStaleInstance(decision.Batch, name)
@@ -157,6 +157,15 @@ func (s *Scheduler) rebuildStaleInstances() error {
 	}
 	s.hasDueRebuilds = s.addUnlessEmpty(decision)
 	return nil
+}
+
+// getRebuildWantLimit returns the count of open wants at which a rebuild that no want awaits is delayed.
+// While the search is suspended it exceeds model.MaxOpenWants, because that many wants of clients can wait for the search.
+func (s *Scheduler) getRebuildWantLimit() int {
+	if s.isSearchSuspended() {
+		return model.MaxOpenWants + model.MaxStalePartitions
+	}
+	return model.MaxOpenWants / 2
 }
 
 func formatList(paths []string) string {
