@@ -12,4 +12,7 @@ The second guarded every read, which raised the CPU time of three tests that mos
 **Tests.** `TestReadsThatIgnoreTheirDeadlineStopNoOtherBuild` and `TestStepWhoseReadsAreAlwaysSlowSucceeds`.
 
 **Cost.** A stall that begins later blocks the scheduler once, for up to 10 s. The requests and partitions of a site whose lineage is only in the archive wait until that answers, as in a cut.
-The request for a want with such an input is stored at once, but its answer reads the input and was still missing after 10 s on real processes. A retry with the same ID is safe.
+
+**The answer to a want.** A want with such an input was stored at once, but its answer read the input, and was `outcome_unknown` after more than 10 s.
+That read decides only between `pending` and `waiting`, so the answer now waits 2 s for it and then says `pending` (`TestWantIsAcknowledgedWhileReadsOfItsInputStall`).
+A later `want get`, and a want for a partition of that site itself, still need the archive.

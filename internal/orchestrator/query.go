@@ -35,6 +35,8 @@ type query struct {
 	heads map[string]model.PartitionHead
 	// latestJobs caches listLatestJobs.
 	latestJobs map[string]model.JobSet
+	// hasMirrorTimeout is true once a read has exceeded the timeout of limitMirrorReads.
+	hasMirrorTimeout bool
 	// cost counts the reads of streams so far, and other work of about that size.
 	cost int
 }
@@ -43,12 +45,45 @@ func (o *Orchestrator) newQuery(ctx context.Context) *query {
 	q := &query{Orchestrator: o, ctx: ctx, confirmedRealms: make(map[string]bool), remoteStates: make(map[string]*model.State), heads: make(map[string]model.PartitionHead)}
 	q.latestJobs = make(map[string]model.JobSet)
 	q.reader = func(request api.ReadStreamRequest) (api.StreamPage, error) {
-		q.cost++
-		realm, _ := api.SplitStream(request.Stream)
-		request.Stale, q.confirmedRealms[realm] = q.confirmedRealms[realm], true
-		return o.config.Store.ReadStream(ctx, request)
+		return o.config.Store.ReadStream(ctx, q.prepareRead(request))
 	}
 	return q
+}
+
+// prepareRead counts request, and sets its Stale field unless it is the first read of its realm.
+func (q *query) prepareRead(request api.ReadStreamRequest) api.ReadStreamRequest {
+	q.cost++
+	realm, _ := api.SplitStream(request.Stream)
+	request.Stale, q.confirmedRealms[realm] = q.confirmedRealms[realm], true
+	return request
+}
+
+// limitMirrorReads makes the reads of other realms fail once timeout has elapsed. A read of
+// an archive that does not answer ignores its context, so it continues in the background.
+func (q *query) limitMirrorReads(timeout time.Duration) {
+	unlimitedReader, deadline := q.reader, time.Now().Add(timeout)
+	q.reader = func(request api.ReadStreamRequest) (api.StreamPage, error) {
+		if partition.Realm(request.Stream) == q.config.Realm {
+			return unlimitedReader(request)
+		}
+		if remaining := time.Until(deadline); remaining > 0 {
+			var page api.StreamPage
+			done, prepared := make(chan error, 1), q.prepareRead(request)
+			go func() {
+				var err error
+				defer func() { done <- err }()
+				defer model.RecoverPanic(&err)
+				page, err = q.config.Store.ReadStream(q.ctx, prepared)
+			}()
+			select {
+			case err := <-done:
+				return page, err
+			case <-time.After(remaining):
+			}
+		}
+		q.hasMirrorTimeout = true
+		return api.StreamPage{}, api.Errorf(api.CodeUnavailable, "the read of stream %q has exceeded the timeout of %s", request.Stream, timeout)
+	}
 }
 
 // readCachedHead is a model.HeadReader that reads each partition once. The head has no Inputs.

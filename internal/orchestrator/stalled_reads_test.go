@@ -92,3 +92,27 @@ func TestStepWhoseReadsAreAlwaysSlowSucceeds(t *testing.T) {
 		}
 	})
 }
+
+func TestWantIsAcknowledgedWhileReadsOfItsInputStall(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		store, stalled := &stalledArchiveStore{Store: site.store}, startRealm(t, "site-0")
+		linkRealms(site, stalled)
+		stalled.applyJobs(newJob("a"))
+		stalled.startWorker("w", 1)
+		site.applyJobs(newJob("report", "@site-0/a"))
+		site.startWorker("w", 1)
+		store.isStalled.Store(true)
+		site.settings.Store = store
+		site.restartNode()
+		request := api.CreateWantRequest{ID: "report", Partition: "site/report"}
+		for range 2 {
+			start := time.Now()
+			require.Equal(t, api.WantPending, call(t, site.CreateWant, request).State)
+			require.Less(t, time.Since(start), 5*time.Second)
+		}
+		store.isStalled.Store(false)
+		site.awaitWant(request.ID, api.WantSatisfied)
+		advanceTime(10 * time.Second)
+		require.Equal(t, api.WantSatisfied, call(t, site.CreateWant, request).State)
+	})
+}

@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/jobspec"
@@ -11,6 +12,9 @@ import (
 )
 
 const canceledByRequest = "canceled by request"
+
+// inputReadTimeout bounds the time for which the answer to CreateWant waits for the inputs in other realms.
+const inputReadTimeout = 2 * time.Second
 
 // CreateWant implements api.Builds.
 func (o *Orchestrator) CreateWant(ctx context.Context, request api.CreateWantRequest) (api.Want, error) {
@@ -30,6 +34,9 @@ func (o *Orchestrator) CreateWant(ctx context.Context, request api.CreateWantReq
 	}
 	if err != nil {
 		return api.Want{}, err
+	}
+	if partition.Realm(request.Partition) == o.config.Realm {
+		q.limitMirrorReads(inputReadTimeout)
 	}
 	return readBack(q, describeWant, id)
 }
@@ -94,6 +101,9 @@ func (q *query) addProgress(want *api.Want, position api.Position) error {
 		want.State, want.RunID = api.WantRunning, head.RunID
 	case len(diagnosis.Missing) > 0:
 		want.State = api.WantWaiting
+	}
+	if q.hasMirrorTimeout {
+		return nil // The inputs decide only between api.WantPending and api.WantWaiting.
 	}
 	return err
 }
