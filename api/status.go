@@ -39,6 +39,8 @@ type Status struct {
 	DiscardedAppends uint64 `json:"discarded_appends,omitempty"`
 	// Placement is nil unless the realm keeps a mirror on only some of its nodes.
 	Placement *PlacementStatus `json:"placement,omitempty"`
+	// User is the name of the calling user. It is empty without authentication.
+	User string `json:"user,omitempty"`
 	// ReadPrefixes are those that the calling user may read. They are omitted if it may read every stream, or none.
 	ReadPrefixes []string `json:"read_prefixes,omitempty"`
 	// Clock is zero in the status of a node that supports only format version 1.

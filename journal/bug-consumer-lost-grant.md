@@ -24,12 +24,22 @@ Reporting the grants in each page was the alternative. It needs a field in pages
 
 `TestReaderPassesNoEventOfAGrantThatIsMissingBetweenTwoStatusRequests` in `test/security` failed before. Cost: the prefixes in each request, and one comparison per event and grant for a limited user.
 
-## Still open: a member with wider grants
+## A member with wider grants
 
-Such a member also receives the streams that the group's first member could not read, so the group gets a part of those. Three changes were considered, and each is worse:
+Such a member also received the streams that the group's first member could not read, so the group got a part of those. Three changes that ignore the user are each worse:
 
-- Omitting them. A group whose only user is granted a new site receives that site today, and would then skip it for good without an error.
+- Omitting them. A group whose only user is granted a new site receives that site, and would then skip it for good without an error.
 - Refusing that member. The same group would stop.
 - Widening the group. One run by an administrator would lock out all other members.
 
-A fix must tell the first member's user from another, which the group's state does not record. `TestKnownIssueMemberWithWiderGrantsReceivesOnlyTheStreamsOfItsGroup` shows it.
+The status now names the calling user, and a group records the users that joined with no wider grants, with all grants that they have had since. Any other user is refused at its first event outside those.
+Omitting that event was rejected, because a program that moves to a wider user on purpose would miss the new streams without an error. A refusal at the join would also stop a user whose extra grants select no event.
+
+`TestMemberWithWiderGrantsReceivesOnlyTheStreamsOfItsGroup` in `test/security` failed before. A group that an earlier member has created, or has written a snapshot of, has no users and behaves as before.
+
+Cost: an administrator cannot drain the group of a limited user unless the filter excludes the other streams.
+
+## Still open: a new grant that only some users of a group have
+
+Those users receive its streams and the others pass them. Requiring the new grant of every member would end the members of any node that has not reloaded its users file yet,
+so each new site would stop a correctly configured group. `TestKnownIssueGroupPassesNoEventOfANewGrantThatOnlySomeOfItsUsersHave` shows it.

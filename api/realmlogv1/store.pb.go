@@ -1644,7 +1644,9 @@ type Status struct {
 	Placement *PlacementStatus `protobuf:"bytes,18,opt,name=placement,proto3" json:"placement,omitempty"`
 	Storage   *StorageStatus   `protobuf:"bytes,19,opt,name=storage,proto3" json:"storage,omitempty"`
 	// The prefixes that the calling user may read. Empty if it may read every stream, or none.
-	ReadPrefixes  []string `protobuf:"bytes,20,rep,name=read_prefixes,json=readPrefixes,proto3" json:"read_prefixes,omitempty"`
+	ReadPrefixes []string `protobuf:"bytes,20,rep,name=read_prefixes,json=readPrefixes,proto3" json:"read_prefixes,omitempty"`
+	// The name of the calling user. Empty without authentication.
+	User          string `protobuf:"bytes,21,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1817,6 +1819,13 @@ func (x *Status) GetReadPrefixes() []string {
 		return x.ReadPrefixes
 	}
 	return nil
+}
+
+func (x *Status) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
 }
 
 type StorageStatus struct {
@@ -2800,7 +2809,7 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\astreams\x18\x01 \x03(\v2\x17.realmlog.v1.StreamInfoR\astreams\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\bR\x03end\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05brief\x18\x01 \x01(\bR\x05brief\"\xcc\x05\n" +
+	"\x05brief\x18\x01 \x01(\bR\x05brief\"\xe0\x05\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\tR\x05realm\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -2822,7 +2831,8 @@ const file_realmlogv1_store_proto_rawDesc = "" +
 	"\x11discarded_appends\x18\x11 \x01(\x04R\x10discardedAppends\x12:\n" +
 	"\tplacement\x18\x12 \x01(\v2\x1c.realmlog.v1.PlacementStatusR\tplacement\x124\n" +
 	"\astorage\x18\x13 \x01(\v2\x1a.realmlog.v1.StorageStatusR\astorage\x12#\n" +
-	"\rread_prefixes\x18\x14 \x03(\tR\freadPrefixes\"\xfd\x01\n" +
+	"\rread_prefixes\x18\x14 \x03(\tR\freadPrefixes\x12\x12\n" +
+	"\x04user\x18\x15 \x01(\tR\x04user\"\xfd\x01\n" +
 	"\rStorageStatus\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12!\n" +

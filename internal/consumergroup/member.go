@@ -82,7 +82,8 @@ type Member struct {
 
 // session is the time in which the shards of a member do not change. Member.mutex guards the fields from isStarted on.
 type session struct {
-	state state
+	state       state
+	streamLimit []string
 	// ctx is canceled under Member.mutex. The session then delivers no further page.
 	ctx  context.Context
 	stop context.CancelFunc
@@ -190,7 +191,7 @@ func (m *Member) openReader(ctx context.Context, current *session) (*reader, err
 	}
 	opened := newReader(&start, indexes)
 	opened.request.Wait, opened.request.Limit, opened.request.ReuseBuffers = m.options.Wait, m.options.Limit, m.options.ReuseBuffers
-	opened.request.Filter.RequiredPrefixes = ListRequiredPrefixes(start.settings)
+	opened.request.Filter.RequiredPrefixes, opened.streamLimit = ListRequiredPrefixes(start.settings), current.streamLimit
 	m.updateSession(func() { current.tracker.Token = decodeToken(opened.request.Token) })
 	return opened, opened.checkStarts(ctx, m.store)
 }

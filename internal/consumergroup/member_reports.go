@@ -118,6 +118,6 @@ func (m *Member) adoptState(isDrained bool) {
 }
 
 func (m *Member) startSession() {
-	m.session = &session{state: m.group.state.clone()}
+	m.session = &session{state: m.group.state.clone(), streamLimit: m.group.findStreamLimit(&m.group.state)}
 	m.session.ctx, m.session.stop = context.WithCancel(m.lifetime)
 }

@@ -55,6 +55,7 @@ func joinGroup(ctx context.Context, store api.Store, name, memberName string, se
 		}
 		created.ReadPrefixes = g.status.ReadPrefixes
 		next.replaceGroup(created)
+		next.users = newUserSet(&g.status)
 		next.addMember(id, g.readClock().Time)
 		return nil
 	})
@@ -85,6 +86,7 @@ func (g *group) admitMember(next *state, id string, settings api.GroupSettings) 
 	if len(next.members) >= api.MaxGroupMembers {
 		return api.Errorf(api.CodeFailedPrecondition, "group %q has %d members, which is the limit", g.name, len(next.members))
 	}
+	g.recordUser(next)
 	next.addMember(id, now.Time)
 	return nil
 }
@@ -109,6 +111,7 @@ func (g *group) submitReport(ctx context.Context, sent report) error {
 		if err := g.checkGrants(next.settings); err != nil {
 			return err
 		}
+		g.recordUser(next)
 		now, own, made := g.readClock(), next.members[sent.id], sent.progress
 		if (sent.isLeaving || now.Sub(own.RenewedAt).Abs() >= scanSaveInterval) && next.isScanWorthSaving(sent.id, made.scanned) {
 			made.token = made.scanned

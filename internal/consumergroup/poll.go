@@ -107,7 +107,7 @@ func (p Poller) Poll(ctx context.Context, receipt Receipt, limit int, maxWait ti
 func (p Poller) readShards(ctx context.Context, g *group, limit int, deadline time.Time) (page api.EventPage, err error) {
 	start := g.state
 	opened := newReader(&start, start.listShards(p.MemberID))
-	opened.request.Limit = max(limit, probePageEvents)
+	opened.request.Limit, opened.streamLimit = max(limit, probePageEvents), g.findStreamLimit(&start)
 	tracker := history.Tracker{Token: decodeToken(opened.request.Token)}
 	err = opened.checkStarts(ctx, p.Store)
 	for isDone := false; err == nil && !isDone; {

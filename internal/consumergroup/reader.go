@@ -29,6 +29,8 @@ type reader struct {
 	indexes []int
 	// starts has an entry for each shard of the group, which is nil unless the reader has it.
 	starts []*shardStart
+	// streamLimit is set before the first read of a member; see findStreamLimit.
+	streamLimit []string
 	// request continues after the last page of selectEvents. It and the following are the only mutable fields.
 	request   api.ReadEventsRequest
 	skipCount int
@@ -118,6 +120,9 @@ func (r *reader) selectEvents(ctx context.Context, store api.Store, page *api.Ev
 			}
 			if IsProgressEvent(event) {
 				continue
+			}
+			if err := r.checkStreamLimit(event); err != nil {
+				return err
 			}
 			if target := &page.Events[selectedCount]; target != event {
 				*target = *event

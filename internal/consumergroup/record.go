@@ -35,8 +35,9 @@ type record struct {
 	Removed    []string           `json:"removed,omitempty"`
 	Origins    map[string]int     `json:"origins,omitempty"`
 	Shards     []equalShards      `json:"shards,omitempty"`
-	// PassedLosses is set only in a snapshot.
+	// PassedLosses and Users are set only in a snapshot.
 	PassedLosses []passedLoss `json:"passed_losses,omitempty"`
+	Users        *userSet     `json:"users,omitzero"`
 }
 
 // equalShards stores a value once. With api.ShardByStream, the shards of one member have the same token.
@@ -78,13 +79,13 @@ func subtractMap[Value comparable](entries, known map[string]Value) map[string]V
 // encodeChange returns nil if after equals before.
 func encodeChange(before, after *state) ([]byte, error) {
 	change := buildRecord(before, after)
-	needsSnapshot := before.settings != after.settings || !slices.Equal(before.passedLosses, after.passedLosses)
+	needsSnapshot := before.settings != after.settings || before.users != after.users || !slices.Equal(before.passedLosses, after.passedLosses)
 	if !needsSnapshot && len(change.Members)+len(change.Removed)+len(change.Origins)+len(change.Shards) == 0 {
 		return nil, nil
 	}
 	if needsSnapshot || (before.version+1)%snapshotInterval == 0 {
 		change = buildRecord(&state{}, after)
-		change.IsSnapshot, change.Settings, change.PassedLosses = true, after.settings, after.passedLosses
+		change.IsSnapshot, change.Settings, change.PassedLosses, change.Users = true, after.settings, after.passedLosses, after.users
 	}
 	return json.Marshal(change)
 }
@@ -97,7 +98,7 @@ func (s *state) applyEvent(event *api.Event) bool {
 	}
 	if change.IsSnapshot {
 		s.replaceGroup(change.Settings)
-		s.passedLosses = change.PassedLosses
+		s.passedLosses, s.users = change.PassedLosses, change.Users
 	} else if s.settings == nil {
 		return false
 	}

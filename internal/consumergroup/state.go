@@ -32,6 +32,7 @@ type state struct {
 	shards  []shard
 	// passedLosses is in the order of the resets. Its elements are never modified.
 	passedLosses []passedLoss
+	users        *userSet
 }
 
 type lease struct {
@@ -53,7 +54,7 @@ type shard struct {
 }
 
 func (s *state) clone() state {
-	next := state{version: s.version, settings: s.settings, members: map[string]lease{}, origins: map[string]int{}, shards: slices.Clone(s.shards), passedLosses: s.passedLosses}
+	next := state{version: s.version, settings: s.settings, members: map[string]lease{}, origins: map[string]int{}, shards: slices.Clone(s.shards), passedLosses: s.passedLosses, users: s.users}
 	maps.Copy(next.members, s.members)
 	maps.Copy(next.origins, s.origins)
 	return next

@@ -16,6 +16,7 @@ import (
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/consumergroup"
 	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/replay"
 	"github.com/kolvana/realmlog/test/harness"
@@ -139,24 +140,58 @@ func TestEveryKindOfReplayRequiresTheRequiredPrefixes(t *testing.T) {
 	}
 }
 
-func TestKnownIssueMemberWithWiderGrantsReceivesOnlyTheStreamsOfItsGroup(t *testing.T) {
-	f := startFleet(t, harness.Options{})
-	readStreams := func(userName string, grants ...string) (streams []string) {
-		for _, stream := range []string{"hq/order/1", "hq/stock/1"} {
-			require.NoError(t, f.appendEvent(f.NewClient("hq"), stream))
-		}
-		member, err := client.JoinGroup(t.Context(), f.connectClient(f.addUser(userName, append(grants, progressGrants...)...), "hq"), "stock", client.GroupOptions{})
-		require.NoError(t, err)
-		for page, err := range member.ReadPages(t.Context()) {
-			require.NoError(t, err)
-			for _, event := range page.Events {
-				streams = append(streams, event.Stream)
-				member.Acknowledge(event)
-			}
-		}
-		require.NoError(t, member.Close())
-		return streams
+// runGroupMember appends to an order and a stock stream, and returns the streams of the events that a member of user then receives.
+func (f fixture) runGroupMember(user login.Credentials) (streams []string, _ error) {
+	for _, stream := range []string{"hq/order/1", "hq/stock/1"} {
+		require.NoError(f.t, f.appendEvent(f.NewClient("hq"), stream))
 	}
-	require.Equal(t, []string{"hq/stock/1"}, readStreams("first", stockGrant))
-	knownissue.ExpectFailure(t, !slices.Contains(readStreams("wider", stockGrant, orderGrant), "hq/order/1"), "a member receives all that its own user may read")
+	member, err := client.JoinGroup(f.t.Context(), f.connectClient(user, "hq"), "stock", client.GroupOptions{})
+	require.NoError(f.t, err)
+	defer func() { require.NoError(f.t, member.Close()) }()
+	for page, err := range member.ReadPages(f.t.Context()) {
+		if err != nil {
+			return streams, err
+		}
+		for _, event := range page.Events {
+			streams = append(streams, event.Stream)
+			member.Acknowledge(event)
+		}
+	}
+	return streams, nil
+}
+
+func (f fixture) requireGroupStreams(user login.Credentials, expected ...string) {
+	f.t.Helper()
+	streams, err := f.runGroupMember(user)
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, streams)
+}
+
+func TestMemberWithWiderGrantsReceivesOnlyTheStreamsOfItsGroup(t *testing.T) {
+	f := startFleet(t, harness.Options{})
+	first, wider := f.addUser("first", append(progressGrants, stockGrant)...), f.addUser("wider", append(progressGrants, stockGrant, orderGrant)...)
+	f.requireGroupStreams(first, "hq/stock/1")
+	streams, err := f.runGroupMember(wider)
+	requireDenied(t, err)
+	require.Empty(t, streams)
+	poller, _, err := consumergroup.JoinPoller(t.Context(), f.connectClient(wider, "hq"), "stock", "", api.GroupSettings{}, 0)
+	require.NoError(t, err)
+	requireDenied(t, f.callHTTP(wider, "hq", "POST /v1/groups/stock/members/"+poller.MemberID+"/poll", nil))
+	require.NoError(t, poller.Leave(t.Context(), ""))
+	f.requireGroupStreams(first, "hq/stock/1", "hq/stock/1")
+
+	// A new grant of a user of the group extends it.
+	f.setOrderGrant("first", first, true)
+	f.requireGroupStreams(first, "hq/order/1", "hq/stock/1")
+	f.requireGroupStreams(wider, "hq/order/1", "hq/stock/1")
+}
+
+func TestKnownIssueGroupPassesNoEventOfANewGrantThatOnlySomeOfItsUsersHave(t *testing.T) {
+	f := startFleet(t, harness.Options{})
+	first, second := f.addUser("first", append(progressGrants, stockGrant)...), f.addUser("second", append(progressGrants, stockGrant)...)
+	f.requireGroupStreams(first, "hq/stock/1")
+	f.setOrderGrant("first", first, true)
+	f.requireGroupStreams(first, "hq/order/1", "hq/stock/1")
+	_, err := f.runGroupMember(second)
+	knownissue.ExpectFailure(t, api.CodeOf(err) == api.CodePermissionDenied, "a member needs only the grants that the first member had at its join")
 }

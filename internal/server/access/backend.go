@@ -27,8 +27,11 @@ func NewBackend(inner service.Backend) service.Backend {
 // Status needs no grant, because every client discovers the nodes with it.
 func (b backend) Status(ctx context.Context) (api.Status, error) {
 	status, err := b.inner.Status(ctx)
-	if principal := auth.PrincipalFrom(ctx); principal != nil && !principal.Allows(auth.RoleRead, "") {
-		status.ReadPrefixes = principal.ListPrefixes(auth.RoleRead, "")
+	if principal := auth.PrincipalFrom(ctx); principal != nil {
+		status.User = principal.Name
+		if !principal.Allows(auth.RoleRead, "") {
+			status.ReadPrefixes = principal.ListPrefixes(auth.RoleRead, "")
+		}
 	}
 	return status, err
 }
