@@ -445,3 +445,7 @@ limits.md
 - A named consumer refuses a network socket, and a user who has lost a selected grant; a reset that passes the losses of several realms must name them. (cli.md, go-client.md, groups.md)
 - A site deletes its filtered copy only as far as it is archived; `new-archive` works after deletions; a partial salvage names what it lacks. (retention.md, archive.md, backup.md)
 - Service resumes within 10 s while one or two nodes of five stay faulty; a full node reads and archives mirrors through its peers. (test/README.md, operations.md)
+- A consumer or group passes no event of a grant that its user has lost, however briefly; a join checks the history that it is given. (guarantees.md, groups.md)
+- A site uses no instance of headquarters that its taint reaches through unexported lineage; a consumer that has failed on a replaced input is rebuilt. (builds.md, pipelines.md)
+- A salvage without the merged order adds its mirrored events to the archive's restore point; a new leader replaces a damaged manifest. (archive.md)
+- A site whose only route is a half-connected node gets a link; its health shows `transfer_failing` if it cannot ship. (monitoring.md, operations.md)
