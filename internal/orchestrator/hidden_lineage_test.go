@@ -1,8 +1,11 @@
 package orchestrator
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -237,4 +240,54 @@ func TestCutOffSiteIsBlockedOnlyByTheCascadeOfAClientsTaint(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSharedHiddenAncestorsAreReadOncePerLineageCheck(t *testing.T) {
+	const ancestorCount, inputCount = 60, 40
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		store := &prefixCountingStore{Store: filteredStatusStore{site.store}, prefix: "site/build/partition/rollup/"}
+		for index := range inputCount {
+			hiding := &hidingStore{Store: store.Store, stream: fmt.Sprint("hq/build/partition/features/", index+1)}
+			hiding.isHidden.Store(true)
+			store.Store = hiding
+		}
+		site.settings.Store = store
+		site.restartNode()
+		hq := startRealm(t, "hq")
+		hq.settings.HidesLineage = func(_ []string, name string) (bool, error) { return strings.HasPrefix(name, "hq/score/"), nil }
+		hq.restartNode()
+		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
+		hq.applyJobs(newJob("total", fmt.Sprintf("@site/rollup/{1..%d}", ancestorCount)), newJob("features/{n}", "total"), newJob("score/{n}", "features/{n}"))
+		site.applyJobs(newJob("rollup/{n}"), newJob("plan/{n}", fmt.Sprintf("@hq/score/{1..%d}", inputCount)), newJob("unrelated"))
+		hq.startWorker("w", 1)
+		site.startWorker("w", ancestorCount)
+		site.build("site/plan/1")
+		site.build("site/unrelated")
+		isLinkUp.Store(false)
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/unrelated"})
+		site.requireIdle()
+		store.readCount.Store(0)
+		site.build("site/plan/2")
+		require.GreaterOrEqual(t, int(store.readCount.Load()), ancestorCount)
+		require.LessOrEqual(t, int(store.readCount.Load()), 4*ancestorCount)
+
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/7"})
+		id := site.createWant("site/plan/3")
+		advanceTime(time.Minute)
+		require.False(t, site.getWant(id).State.IsTerminal())
+	})
+}
+
+// prefixCountingStore counts the reads of the streams that have prefix.
+type prefixCountingStore struct {
+	api.Store
+	prefix    string
+	readCount atomic.Int64
+}
+
+func (s *prefixCountingStore) ReadStream(ctx context.Context, request api.ReadStreamRequest) (api.StreamPage, error) {
+	if strings.HasPrefix(request.Stream, s.prefix) {
+		s.readCount.Add(1)
+	}
+	return s.Store.ReadStream(ctx, request)
 }

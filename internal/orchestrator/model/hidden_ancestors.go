@@ -22,6 +22,15 @@ const (
 // taintMessagePrefix precedes the ID of the taint in the Message of a PartitionTainted event.
 const taintMessagePrefix = "taint "
 
+// ancestorsPerRead is the count of reported ancestors whose decoding uses as much of a LineageCheck.Budget as one read.
+const ancestorsPerRead = 100
+
+// hiddenAncestorKey names a local instance from which hidden instances of consumerRealm were built.
+type hiddenAncestorKey struct {
+	consumerRealm string
+	instance      api.Instance
+}
+
 // HiddenAncestors tells a realm which of its own instances a run of the sender was built from, directly or
 // through other partitions of the sender. The recipient may be unable to read that lineage, and learns no other name from it.
 type HiddenAncestors struct {
@@ -103,14 +112,21 @@ func (c *LineageCheck) listHiddenAncestors(reader Reader, hidden api.Instance) (
 	if err != nil {
 		return nil, err
 	}
-	c.Budget -= len(reported)
+	c.Budget -= len(reported) / ancestorsPerRead
 	for _, instance := range reported {
-		replacement, isReplaced, err := reader.findReplacement(instance)
-		if err != nil && !IsUnreadable(err) {
-			return nil, err
+		key := hiddenAncestorKey{consumerRealm: partition.Realm(hidden.Partition), instance: instance}
+		isListed, found := c.listedAncestors[key]
+		if !found {
+			c.Budget--
+			replacement, isReplaced, err := reader.findReplacement(instance)
+			if err != nil && !IsUnreadable(err) {
+				return nil, err
+			}
+			isAwaited := isReplaced && c.AwaitsReplacement != nil && c.AwaitsReplacement(key.consumerRealm, replacement.Time)
+			c.awaitsReplacement, isListed = c.awaitsReplacement || isAwaited, isAwaited || !isReplaced
+			c.listedAncestors[key] = isListed
 		}
-		isAwaited := isReplaced && c.AwaitsReplacement != nil && c.AwaitsReplacement(partition.Realm(hidden.Partition), replacement.Time)
-		if c.awaitsReplacement = c.awaitsReplacement || isAwaited; isAwaited || !isReplaced {
+		if isListed {
 			ancestors = append(ancestors, instance)
 		}
 	}

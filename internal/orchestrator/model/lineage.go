@@ -42,6 +42,8 @@ type LineageCheck struct {
 	earlyWants map[string]EarlyWant
 	// invalidatedRuns has, by realm, the results of readInvalidatedRuns.
 	invalidatedRuns map[string]map[string]bool
+	// listedAncestors says whether listHiddenAncestors returns an ancestor, which many hidden instances can share.
+	listedAncestors map[hiddenAncestorKey]bool
 	// blockers has the results of findBlocker.
 	blockers map[api.Instance]string
 	// blockedRemoteInputs are the instances of other realms through which a built local instance is blocked.
@@ -80,7 +82,7 @@ func (s *State) NewLineageCheck() *LineageCheck {
 		}
 	}
 	return &LineageCheck{
-		importedIDs:     importedIDs,
+		importedIDs: importedIDs, listedAncestors: map[hiddenAncestorKey]bool{},
 		lastOutgoingIDs: lastOutgoingIDs, earlyWants: earlyWants, invalidatedRuns: map[string]map[string]bool{},
 		realm: s.Realm, lastTaintPosition: s.LastTaintPosition, isCascading: len(s.Taints) > 0, hasRemoteInputs: s.HasRemoteInputs,
 		taints: newOpenTaints(s), blockers: map[api.Instance]string{}, searches: map[api.Instance]*lineageSearch{},
@@ -101,7 +103,7 @@ func (s *State) NewLineageCheckFor(owner string) *LineageCheck {
 }
 
 // CountResults returns the count of cached results.
-func (c *LineageCheck) CountResults() int { return len(c.blockers) }
+func (c *LineageCheck) CountResults() int { return max(len(c.blockers), len(c.listedAncestors)) }
 
 // ListBlockedRemoteInputs returns the instances of other realms that have blocked a built local consumer. The caller must not modify the result.
 func (c *LineageCheck) ListBlockedRemoteInputs() []api.Instance { return c.blockedRemoteInputs }
