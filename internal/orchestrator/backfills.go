@@ -71,7 +71,7 @@ func describeBackfill(q *query, realm, id string) (backfill api.Backfill, openSt
 	backfill = newBackfill(realm, id, created, names)
 	backfill.CreatedAt = first.Time
 	openStream, err = q.addBackfillProgress(&backfill)
-	if last.Seal && backfill.State == api.BackfillPending {
+	if last.Seal && !backfill.State.IsTerminal() {
 		progress, _ := model.Decode[model.BackfillProgress](last) // An admin can seal the stream with any event.
 		backfill.State, backfill.EndedAt, backfill.Message = api.BackfillFailed, last.Time, progress.Message
 	}

@@ -69,3 +69,37 @@ func TestConsumersOfAnInvalidInstanceOfARetiredRealmAreRebuiltWithoutIt(t *testi
 		require.Contains(t, hq.awaitWant(singleID, api.WantFailed).Message, "site-2/forecast is invalid")
 	})
 }
+
+func TestBackfillsForARetiredRealmFail(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq := startRealm(t, "hq")
+		store := &retiredMirrorStore{Store: hq.store, realm: "site"}
+		hq.settings.Store = closedSiteStore{store}
+		hq.restartNode()
+		isLinkUp := linkRealms(hq, site)
+		site.applyJobs(newJob("a/{n}"))
+		destroyWorker := site.startWorker("w", 1)
+		createBackfill := func(id string) {
+			call(t, hq.CreateBackfill, api.CreateBackfillRequest{ID: id, Partition: "site/a/" + id})
+			advanceTime(5 * time.Second)
+		}
+		requireState := func(id string, expected api.BackfillState) {
+			require.Equal(t, expected, call(t, hq.GetBackfill, api.GetRequest{ID: id}).State, id)
+		}
+		createBackfill("ended")
+		destroyWorker()
+		createBackfill("running")
+		isLinkUp.Store(false)
+		createBackfill("undelivered")
+		store.isRetired.Store(true)
+		advanceTime(5 * time.Second)
+		requireState("ended", api.BackfillSucceeded)
+		requireState("running", api.BackfillFailed)
+		requireState("undelivered", api.BackfillFailed)
+
+		store.isRetired.Store(false)
+		isLinkUp.Store(true)
+		advanceTime(5 * time.Second)
+		require.Empty(t, call(t, site.ListBackfills, api.BuildListRequest{State: api.StateActive}).Backfills)
+	})
+}

@@ -176,6 +176,8 @@ type plan struct {
 	barrier        taintBarrier
 	// retiredInputs has the instances for which taintConsumersOfRetiredRealms has created a taint.
 	retiredInputs map[api.Instance]bool
+	// retiredBackfills starts again when a realm is closed.
+	retiredBackfills backfillScan
 	// remoteDeadlines has the IDs of the wants with a TTL for other realms' partitions.
 	remoteDeadlines keyedHeap[time.Time]
 	// loggedTaintConflict is the last repeated conflict of a taint that was logged.
@@ -283,6 +285,7 @@ func (s *Scheduler) planRound() {
 		s.expireRemoteReservations()
 		s.attemptStep(reservationKey, s.reserveRemoteInputs)
 		s.failWantsOfRetiredRealms()
+		s.attemptStep(retiredBackfillsKey, s.failBackfillsOfRetiredRealms)
 	}
 	s.planLeases()
 	s.planTaint()
