@@ -15,3 +15,12 @@ If the owner answers with an instance from the lost prefix, the want fails and n
 
 **Cost.** Copied-back objects are noticed up to 10 s later. A message or invalidation that was lost before its import is missed, or stops that site's imports if a later one exists.
 The lost job catalog of a trusted realm also stops them, until it applies a job.
+
+**The first fix was incomplete**, as another independent model tester showed.
+
+- It worked only if all of `hq/` was exported. A new leader's export planner searches each mirror from its start, so it failed for ever and granted nothing.
+  It now bisects for the end of the lost events and continues there; an outage still stops it. A backfill of exports does not skip, because it would omit granted streams.
+  Test: `TestExportPlannerSkipsThePrefixOfAMirrorOnlyIfItIsLost`.
+- An applied taint turned back to `pending`, and an open backfill never ended, because a lost first event counted as not delivered. The owner's last event now decides.
+  Without one, a taint that the realm has seen end is `unavailable`, and lists omit it. Test: `TestRequestInTheLostPrefixOfAMirrorIsNotShownAsUndelivered`.
+  Still open: a backfill whose events are all lost shows as `pending`, because its requester records no end.

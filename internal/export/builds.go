@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
@@ -148,7 +149,7 @@ func (l *Log) listJobNeeds(jobs []*model.Job, realm string) (streams []string) {
 
 // visitPartitionNeeds calls visit with each partition of l that the events in bounds of mirror want or consume.
 func (l *Log) visitPartitionNeeds(mirror *Log, bounds eventlog.Range, visit func(name string)) error {
-	err := mirror.visitPrefix(model.KindOutbox.Stream(mirror.realm, l.realm), bounds, func(stored api.Event) error {
+	err := mirror.visitSurvivingEvents(model.KindOutbox.Stream(mirror.realm, l.realm), bounds, func(stored api.Event) error {
 		if message, err := model.Decode[model.Message](stored); err == nil && message.Want != nil && l.isOwnPartition(message.Want.Partition) {
 			visit(message.Want.Partition)
 		}
@@ -157,11 +158,14 @@ func (l *Log) visitPartitionNeeds(mirror *Log, bounds eventlog.Range, visit func
 	if err != nil {
 		return err
 	}
-	return mirror.visitPrefix(model.KindConsumer.Stream(mirror.realm, model.NewRunID(l.realm, "")), bounds, func(stored api.Event) error {
+	return mirror.visitSurvivingEvents(model.KindConsumer.Stream(mirror.realm, model.NewRunID(l.realm, "")), bounds, func(stored api.Event) error {
 		_, id := mirror.splitBuildStream(stored.Stream)
 		consumed, err := l.findRun(id)
 		if consumed.partition != "" {
 			visit(consumed.partition)
+		}
+		if event.IsLost(err) {
+			return nil // The partition of that run is unknown. A want of the mirror's realm still grants it.
 		}
 		return err
 	})

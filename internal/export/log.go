@@ -122,6 +122,34 @@ func (l *Log) visitPrefix(prefix string, bounds eventlog.Range, visit func(api.E
 	return nil
 }
 
+// visitSurvivingEvents is visitPrefix, but continues after the last event that was lost with an archive. It may visit an event twice.
+func (l *Log) visitSurvivingEvents(prefix string, bounds eventlog.Range, visit func(api.Event) error) (err error) {
+	if err := l.visitPrefix(prefix, bounds, visit); !event.IsLost(err) {
+		return err
+	}
+	if bounds.First, err = l.skipLostEvents(prefix, bounds); err != nil {
+		return err
+	}
+	return l.visitPrefix(prefix, bounds, visit)
+}
+
+// skipLostEvents returns the first position in bounds from which a search for prefix needs no event that was lost with an archive.
+func (l *Log) skipLostEvents(prefix string, bounds eventlog.Range) (api.Position, error) {
+	// The result is from bounds.First to bounds.Last + 1.
+	for bounds.First <= bounds.Last {
+		probe := bounds.First + (bounds.Last-bounds.First)/2
+		switch err := l.visitPrefix(prefix, eventlog.Range{First: probe, Last: bounds.Last}, func(api.Event) error { return nil }); {
+		case event.IsLost(err):
+			bounds.First = probe + 1
+		case err != nil:
+			return 0, err
+		default:
+			bounds.Last = probe - 1
+		}
+	}
+	return bounds.First, nil
+}
+
 // readRecord decodes the given version of stream, which must exist at limit, and returns its position.
 func (l *Log) readRecord(stream string, version api.Version, limit api.Position, record any) (api.Position, error) {
 	stored, _, err := l.newReader(limit).ReadEvent(stream, version)

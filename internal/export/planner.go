@@ -178,7 +178,7 @@ func (s Snapshot) findIndexedEnd() api.Position {
 func (p *plan) readRequests(source Snapshot) error {
 	bounds := eventlog.Range{First: p.requestEnds[source.Log] + 1, Last: source.findIndexedEnd()}
 	var received []receivedRequest
-	err := source.visitPrefix(source.realm+subscribersName, bounds, func(stored api.Event) error {
+	err := source.visitSurvivingEvents(source.realm+subscribersName, bounds, func(stored api.Event) error {
 		if request := (Request{}); decodeRecord(stored, &request) == nil && request.validate() == nil {
 			received = append(received, receivedRequest{Request: request, server: source.realm})
 		}

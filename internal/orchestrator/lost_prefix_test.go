@@ -92,3 +92,24 @@ func TestAuditOfARestoredSiteSkipsTheLostPrefixOfItsMirror(t *testing.T) {
 		hq.requireRunCount("hq/report", 1)
 	})
 }
+
+func TestRequestInTheLostPrefixOfAMirrorIsNotShownAsUndelivered(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
+		site.applyJobs(newJob("weather"), api.Job{Name: "unserved", Partition: "unserved", Command: []string{"true"}, Labels: []string{"absent"}})
+		hq.build("site/weather")
+		call(t, hq.CreateTaint, api.CreateTaintRequest{ID: "lost", Partition: "site/weather"})
+		call(t, hq.CreateBackfill, api.CreateBackfillRequest{ID: "open", Partition: "site/unserved"})
+		advanceTime(time.Minute)
+		hq.settings.Store = lostPrefixStore{hq.store, call(t, site.store.ReadEvents, api.ReadEventsRequest{Realm: "site", Backward: true, Limit: 1}).Events[0].Position, ""}
+		hq.restartNode()
+		requireRefusal(t, hq.GetTaint, api.GetRequest{ID: "lost"}, api.CodeUnavailable, event.LostMessage)
+
+		isLinkUp.Store(false)
+		require.True(t, call(t, hq.CreateTaint, api.CreateTaintRequest{ID: "new", Partition: "site/weather"}).PendingDelivery)
+		call(t, hq.CancelBackfill, api.CancelRequest{ID: "open"})
+		require.Len(t, call(t, hq.ListTaints, api.BuildListRequest{State: string(api.TaintPending)}).Taints, 1)
+		isLinkUp.Store(true)
+		require.Equal(t, api.TaintApplied, call(t, hq.GetTaint, api.GetRequest{ID: "new", Wait: true}).State)
+		require.Equal(t, api.BackfillCanceled, call(t, hq.GetBackfill, api.GetRequest{ID: "open", Wait: true}).State)
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/notify"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
@@ -16,7 +17,10 @@ import (
 // inputsPerRead is the count of inputs that cost as much to expand or decode as one read of a stream.
 const inputsPerRead = 10
 
-const ownSealPollInterval = 10 * time.Second
+const (
+	ownSealPollInterval    = 10 * time.Second
+	lostStreamPollInterval = time.Second
+)
 
 // query serves one request. Its first read of each realm is linearizable, so
 // the stale reads that follow on the same node are at least as current.
@@ -259,6 +263,12 @@ func (q *query) awaitSeal(stream, requester string) (isSealed bool, err error) {
 	for page := (api.StreamPage{}); !page.Sealed; next.From, next.History = new(page.LastVersion+1), page.History {
 		page, err = q.config.Store.ReadStream(ctx, next)
 		if err != nil && ctx.Err() != nil && q.ctx.Err() == nil {
+			return false, nil
+		} else if model.IsLost(err) {
+			// The store does not wait for a stream that may start in the lost prefix of a mirror.
+			if err := notify.Sleep(q.ctx, lostStreamPollInterval); err != nil {
+				return false, api.AsError(err, api.CodeUnavailable)
+			}
 			return false, nil
 		} else if err != nil {
 			return false, err

@@ -78,8 +78,26 @@ func (q *query) readOwnerEnd(request model.Request) (stream string, last api.Eve
 		err = api.Errorf(api.CodeEventIDConflict, "%s", location.Conflict)
 	case err == nil && location.IsDelivered:
 		last, isDelivered, err = q.reader.ReadEvent(location.Stream, api.StreamEnd)
+	case err == nil && location.IsLost:
+		last, isDelivered, err = q.readEndPastLostPrefix(request, location.Stream)
 	}
 	return location.Stream, last, isDelivered, err
+}
+
+// readEndPastLostPrefix returns the last event of ownerStream, whose first one may be in the lost prefix of a mirror.
+// Without a later event, request counts as not delivered, unless it is a taint that the local realm has seen end.
+func (q *query) readEndPastLostPrefix(request model.Request, ownerStream string) (last api.Event, isDelivered bool, err error) {
+	var hasEnded bool
+	if request.Kind == model.KindTaint && request.Origin == q.config.Realm {
+		if err := q.withState(request.Origin, func(state *model.State) { hasEnded = state.OutgoingTaints[request.ID] == nil }); err != nil {
+			return last, false, err
+		}
+	}
+	last, isDelivered, err = q.reader.ReadEvent(ownerStream, api.StreamEnd)
+	if !hasEnded {
+		err = model.IgnoreLost(err)
+	}
+	return last, isDelivered, err
 }
 
 func newTaintRequest(taint api.Taint) model.Request {
@@ -112,7 +130,7 @@ func describeTaint(q *query, realm, id string) (taint api.Taint, openStream stri
 	taint.PendingDelivery = !isDelivered
 	isAbandoned := ownLast.Seal && !last.Seal
 	if isAbandoned {
-		last = ownLast
+		last, err = ownLast, model.IgnoreLost(err)
 	}
 	if last.Seal {
 		taint.State, openStream = api.TaintApplied, ""

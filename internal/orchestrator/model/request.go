@@ -23,6 +23,8 @@ type Location struct {
 	// ID and Stream are those that the request has there, or would get if it were imported now.
 	ID, Stream  string
 	IsDelivered bool
+	// IsLost is true if IsDelivered is false only because the start of Stream would be in the lost prefix of a mirror.
+	IsLost bool
 	// Conflict is a message if the owner will not act on the request. An owner of format version 1
 	// recorded no Time, so it cannot tell a request from a lost one with the same ID.
 	Conflict string
@@ -53,6 +55,7 @@ func (r Reader) LocateRequest(request Request) (Location, error) {
 		location.Stream = request.Kind.Stream(owner, location.ID)
 		first, found, err := r.ReadEvent(location.Stream, 0)
 		if !found {
+			location.IsLost = IsLost(err)
 			return location, IgnoreLost(err)
 		}
 		location.IsDelivered = true
