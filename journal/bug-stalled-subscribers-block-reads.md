@@ -18,8 +18,8 @@ served from that. Otherwise the page is dropped and the read waits.
 
 ## Large pages
 
-A single read now keeps its trial page, which ends after about 512 KiB or one large event, while a quarter of the overdraft has room for it.
-So the bound on memory is unchanged, and stalled single reads lower the size of a small page to 384 KiB at worst. `TestSingleReadOfALargePageDoesNotWaitBehindStalledReaders` failed before.
+A single read now keeps its trial page, which ends after about 512 KiB or one large event, while such pages have less than a quarter of the overdraft, and a quarter stays unused.
+The first version counted the small pages of stalled subscribers against that quarter, as a tester showed. A separate reserve broke the test of the bound on memory, which is unchanged. `TestSingleReadOfALargePageDoesNotWaitBehindStalledReaders` failed before.
 
-Still open for the pages of a subscription, which include KurrentDB reads, and for single reads beyond that quarter. A subscriber that will stall looks like any other until its page is built,
+Still open for the pages of a subscription, which include KurrentDB reads, and for single reads beyond those limits. A subscriber that will stall looks like any other until its page is built,
 so a few thousand would take any reserve. `TestKnownIssueLargePageOfASubscriptionWaitsBehindStalledReaders` shows it.

@@ -53,6 +53,8 @@ type classState struct {
 	withheldBytes int64
 	// overdraftBytes is the part of usedBytes that was added without waiting for room. See ReadRepeatablePage.
 	overdraftBytes int64
+	// largePageBytes is the part of overdraftBytes for single reads whose pages are not small.
+	largePageBytes int64
 	refusal        *api.Error
 	// accounts has the owners that hold or await bytes.
 	accounts map[any]*account
@@ -146,6 +148,9 @@ func (b *Budget) addBytes(reservation *Reservation, delta int64) {
 	reservation.byteCount += delta
 	if reservation.unsentElement != nil {
 		state.unsentBytes += delta
+	}
+	if reservation.isLargePage {
+		state.largePageBytes += delta
 	}
 	if reservation.isOverdraft {
 		state.overdraftBytes += delta

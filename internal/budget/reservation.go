@@ -13,6 +13,7 @@ type Reservation struct {
 	state       *classState
 	owner       any
 	isOverdraft bool
+	isLargePage bool
 
 	// The mutex of budget guards the other fields.
 	byteCount  int64

@@ -9,7 +9,7 @@ const (
 	overdraftShare = 16
 	// A page is small below 1/smallPageShare of the unused overdraft, so stalled ones leave room for smaller ones.
 	smallPageShare = 32
-	// Single reads of larger pages may use the first 1/largePageShare of the overdraft. Stalled subscribers would exhaust that.
+	// Single reads of larger pages may use 1/largePageShare of the overdraft, and leave as much for small pages. Stalled subscribers would exhaust that.
 	largePageShare = 4
 	// maxTrialReads bounds the reads whose pages are not charged yet. Each has at most one event more than a small page.
 	maxTrialReads = 4
@@ -43,7 +43,7 @@ func (c *call) trySmallPage(ctx context.Context, maxItems int, read func(PageLim
 	byteCount, err := read(limit)
 	if err == nil && (byteCount < smallPageBytes || !c.isSubscription && b.admitsLargePage(byteCount)) {
 		c.page = c.owner.NewReservation(Read)
-		c.page.isOverdraft = true
+		c.page.isOverdraft, c.page.isLargePage = true, byteCount >= smallPageBytes
 		c.holdPage(byteCount)
 		return true, nil
 	}
@@ -70,5 +70,7 @@ func (b *Budget) admitsLargePage(byteCount int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	state := &b.classes[Read]
-	return state.overdraftBytes+int64(byteCount) < state.maxBytes/overdraftShare/largePageShare
+	maxOverdraftBytes := state.maxBytes / overdraftShare
+	shareBytes := maxOverdraftBytes / largePageShare
+	return state.largePageBytes+int64(byteCount) < shareBytes && state.overdraftBytes+int64(byteCount) < maxOverdraftBytes-shareBytes
 }
