@@ -10,4 +10,4 @@
 
 **Test.** `TestReplayOfOnlyUnknownOriginsFails` in `test/e2e` failed before.
 
-**Cost.** One list request per origin, up to the first known one, after an empty replay and before a join.
+**Cost.** One list request per origin, up to the first known one, after an empty replay and before a join or the start of a named consumer, which the first fix had missed.

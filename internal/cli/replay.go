@@ -45,6 +45,9 @@ func newReplayCommand() *cobra.Command {
 				if !command.Flags().Changed("consumer") {
 					return printer.printReplay(explainEmptyReplay(ctx, store, request), func(api.Event) error { return nil })
 				}
+				if err := checkOrigins(ctx, store, request, request.Filter.Origins); err != nil {
+					return err
+				}
 				consumer, err := client.OpenConsumer(ctx, store, consumerName, request)
 				if err != nil {
 					return err

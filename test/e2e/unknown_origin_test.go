@@ -10,7 +10,7 @@ func TestReplayOfOnlyUnknownOriginsFails(t *testing.T) {
 	local := startRestoreFleet(t, 1)
 	local.appendBatch(100, 1)
 	local.WaitForMirror("hq", "site-01")
-	for _, flags := range [][]string{{"--origin", "site-1"}, {"--origin", "site-1", "--group", "stock"}, {"--realm", "site-1", "--group", "stock"}} {
+	for _, flags := range [][]string{{"--origin", "site-1"}, {"--origin", "site-1", "--consumer", "stock"}, {"--origin", "site-1", "--group", "stock"}, {"--realm", "site-1", "--group", "stock"}} {
 		local.requireFailure("unknown_realm", "hq", append([]string{"replay"}, flags...)...)
 	}
 	require.NotContains(t, local.requireSuccess("hq", "group", "list"), "stock")
