@@ -7,13 +7,15 @@
 A backward read ended only after it had received a hidden event, so it failed if retention had deleted exactly the hidden ones.
 It now ends at the first visible version, and ignores `events_deleted` if all remaining events are hidden. `TestBackwardReadNeedsNoDeletedEventThatMetadataHides` failed before.
 
+## `$maxAge`
+
+A deleted event counted as too old only if a later local event of its stream was. A first guess was that the store must report the time of its retention floor.
+A replay with `since` already uses that time, so the adapter now asks one for the first event of the stream after the cutoff. If that replay fails, the deleted events may be visible, and the refusal is right.
+`TestMaxAgeHidesDeletedEventsOnlyIfTheyAreCertainlyTooOld` failed before.
+
+Cost: up to four pages of a replay, only for a read that would have failed. Busy streams whose names start with that of the stream can exhaust those, and the read is then refused as before.
+
 ## Still open
 
-Both are refusals of a read whose answer the adapter cannot know. No fix was built, because each needs more from the store.
-
-| Case | Cause | A fix needs |
-| --- | --- | --- |
-| With `$maxAge`, the first local event of the stream is visible | The deleted ones before it may be recent too | The commit time of the retention floor in `events_deleted` |
-| A restarted node cannot reach its archive, and a mirrored stream has no local metadata | Its metadata may be in the deleted prefix. Assuming none would return hidden events | Stream tables of deleted segments on the local disk |
-
-The known-issue tests are in `internal/server/kurrentapi/hidden_events_test.go`.
+A restarted node that cannot reach its archive refuses a mirrored stream without local metadata. That may be in the deleted prefix, and assuming none would return hidden events.
+No fix was built: it needs the stream tables of deleted segments on the local disk. The known-issue test is in `internal/server/kurrentapi/hidden_events_test.go`.

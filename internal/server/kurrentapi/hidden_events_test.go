@@ -70,11 +70,34 @@ func TestBackwardReadNeedsNoDeletedEventThatMetadataHides(t *testing.T) {
 	}
 }
 
-func TestKnownIssueMaxAgeHidesDeletedEventsThatDirectlyPrecedeAVisibleOne(t *testing.T) {
-	call := &readCall{streamsServer: streamsServer{backend: trimmedBackend{firstLocal: 3}}, ctx: t.Context()}
-	firstVisible, err := call.findFirstSince("site/valve", 0, 6, time.Now().Add(-time.Minute))
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, firstVisible == 3, "the store reports no time for deleted events, so they count as visible")
+// agedBackend is a trimmedBackend whose realm has its first local event at floorTime.
+type agedBackend struct {
+	trimmedBackend
+	floorTime time.Time
+}
+
+func (b agedBackend) ReadEvents(_ context.Context, request api.ReadEventsRequest) (api.EventPage, error) {
+	if !b.floorTime.Before(request.Filter.Since) {
+		return api.EventPage{}, api.Errorf(api.CodeEventsDeleted, "the events since %v may be deleted", request.Filter.Since)
+	}
+	page := api.EventPage{Events: []api.Event{{Stream: request.Filter.StreamPrefix + "-2"}}, End: true}
+	if b.firstLocal <= 5 {
+		page.Events = append(page.Events, api.Event{Stream: request.Filter.StreamPrefix, Version: b.firstLocal})
+	}
+	return page, nil
+}
+
+func TestMaxAgeHidesDeletedEventsOnlyIfTheyAreCertainlyTooOld(t *testing.T) {
+	for _, test := range []struct {
+		floorAge             time.Duration
+		firstLocal, expected api.Version
+	}{{time.Hour, 3, 3}, {time.Hour, 6, 6}, {0, 3, 0}, {0, 6, 0}} {
+		backend := agedBackend{trimmedBackend{firstLocal: test.firstLocal}, time.Now().Add(-test.floorAge)}
+		call := &readCall{streamsServer: streamsServer{backend: backend}, ctx: t.Context()}
+		firstVisible, err := call.findFirstSince("site/valve", 0, 6, time.Now().Add(-time.Minute))
+		require.NoError(t, err)
+		require.Equal(t, test.expected, firstVisible, "%+v", test)
+	}
 }
 
 func TestKnownIssueMirroredStreamWithLocalEventsIsReadableWithoutTheArchive(t *testing.T) {

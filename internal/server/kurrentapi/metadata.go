@@ -3,6 +3,7 @@ package kurrentapi
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,7 +87,7 @@ func (r *readCall) applyMetadata(stream string, metadata streamMetadata) (api.Ve
 }
 
 // findFirstSince bisects the versions from low up to high for the first with a time of at least cutoff.
-// An event that retention has deleted counts as older only if a later event is older too.
+// An event that retention has deleted counts as older only if a later event is older too, or a replay since cutoff starts after it.
 func (r *readCall) findFirstSince(stream string, low, high api.Version, cutoff time.Time) (api.Version, error) {
 	first := low
 	for low < high {
@@ -103,5 +104,32 @@ func (r *readCall) findFirstSince(stream string, low, high api.Version, cutoff t
 			high = middle
 		}
 	}
+	if first < low {
+		first = max(first, r.replayFirstSince(stream, low, cutoff))
+	}
 	return first, nil
+}
+
+// maxSinceReplayPages bounds replayFirstSince, whose prefix also selects other streams.
+const maxSinceReplayPages = 4
+
+// replayFirstSince returns the first version with a time of at least cutoff, at most firstLocal, or 0 if it is unknown.
+// A replay needs no deleted event if the first local event of the realm, in any stream, precedes cutoff.
+func (r *readCall) replayFirstSince(stream string, firstLocal api.Version, cutoff time.Time) api.Version {
+	realm, _ := api.SplitStream(stream)
+	request := api.ReadEventsRequest{Realm: realm, Filter: api.Filter{StreamPrefix: stream, Since: cutoff}}
+	for range maxSinceReplayPages {
+		page, err := r.backend.ReadEvents(r.ctx, request)
+		if err != nil {
+			break
+		}
+		if index := slices.IndexFunc(page.Events, func(event api.Event) bool { return event.Stream == stream }); index >= 0 {
+			return min(page.Events[index].Version, firstLocal)
+		}
+		if page.End {
+			return firstLocal
+		}
+		request.Advance(page)
+	}
+	return 0
 }
