@@ -51,7 +51,9 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 				rebuilt, err = view.PlanRebuiltBackup()
 				header.IsFull, header.Manifest, logs, omissions = false, rebuilt.Manifest, rebuilt.Logs, rebuilt.Omissions
 			} else if view.Position() == 0 && request.Realm != s.config.Realm {
-				err = s.newNoDataError()
+				var rebuilt machine.RebuiltBackup
+				rebuilt, err = s.planStoredMirrorBackup(view, request.Realm, isLeaderless)
+				header.Manifest, logs, omissions = rebuilt.Manifest, rebuilt.Logs, rebuilt.Omissions
 			}
 			return err
 		})
@@ -73,6 +75,16 @@ func (s *Store) Backup(ctx context.Context, request api.BackupRequest, output io
 		return s.newPartialSalvageError(omissions)
 	}
 	return s.convertError(ctx, err)
+}
+
+// planStoredMirrorBackup is for a view without Raft state. With a leader, the node soon has a better one.
+func (s *Store) planStoredMirrorBackup(view *machine.View, name string, isLeaderless bool) (machine.RebuiltBackup, error) {
+	if isLeaderless {
+		if rebuilt, isStored, err := view.PlanStoredMirrorBackup(name); isStored || err != nil {
+			return rebuilt, err
+		}
+	}
+	return machine.RebuiltBackup{}, s.newNoDataError()
 }
 
 // newPartialSalvageError follows the last byte of a valid backup, so that nobody takes that for a complete one.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -199,4 +200,22 @@ func TestNodeThatStillNamesALeaderWithoutAMajorityWritesASalvage(t *testing.T) {
 	header, err := backup.Check(bytes.NewReader(leader.takeBackup(api.BackupRequest{Stale: true})))
 	require.NoError(t, err)
 	require.NotZero(t, header.Term)
+}
+
+func TestNodeWithoutRaftStateAndOwnEventsBacksUpEachMirror(t *testing.T) {
+	t.Parallel()
+	realm, site := startRealm(t, nil), machinetest.NewRealm(t, "site", 10)
+	survivor := realm.nodes[0]
+	mirrorOrigin(site, realm.nodes...)
+	expected := survivor.replay(api.ReadEventsRequest{Realm: "site"})
+	require.NoError(t, survivor.shutDown())
+	require.NoError(t, errors.Join(survivor.disk.Remove("data/raft"), survivor.disk.Remove("data/store/"+machine.OwnDirectory)))
+	realm.leaveOnlySurvivor(survivor, survivor.disk)
+
+	require.ErrorContains(t, survivor.Backup(t.Context(), api.BackupRequest{Stale: true}, io.Discard), "`--stale --realm NAME`: site")
+	require.Equal(t, api.CodeUnavailable, api.CodeOf(survivor.Backup(t.Context(), api.BackupRequest{Realm: "other", Stale: true}, io.Discard)))
+	header, err := backup.Check(bytes.NewReader(survivor.takeBackup(api.BackupRequest{Realm: "site", Stale: true})))
+	require.NoError(t, err)
+	require.Equal(t, "site", header.Manifest.Realm)
+	require.EqualValues(t, len(expected), header.Manifest.OwnMark.Position)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/fleet"
 	"github.com/kolvana/realmlog/internal/node"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -71,4 +72,22 @@ func TestSalvageWithoutRaftStateAddsItsMirrorsToTheRestorePoint(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLostSiteIsRestoredFromTheMirrorOfANodeWithoutRaftState(t *testing.T) {
+	local, path := startRestoreFleet(t, 1), filepath.Join(t.TempDir(), "salvage")
+	local.appendEvents("site-01", 700)
+	expected := listEventIDs(local.requireMirrored("hq", "site-01"))
+	survivor := local.Node("hq-1")
+	local.WaitForStatus(survivor.Name, func(status api.Status) bool { return int(fleet.FindReadablePosition(status, "site-01")) >= len(expected) })
+	local.Stop(local.ListNodeNames("hq")...)
+	local.replaceAllDisks("site-01")
+	require.NoError(t, os.RemoveAll(filepath.Join(survivor.DataDirectory, "raft")))
+	local.Restart(survivor.Name)
+	local.WaitForStatus(survivor.Name, func(api.Status) bool { return true })
+
+	result := harness.RunCommand(t, "backup", "--stale", "--no-discovery", "--endpoint", survivor.GRPCAddress, "--realm", "site-01", path)
+	require.Zero(t, result.ExitCode, result.Stderr)
+	local.runRestore("site-01", path, "--yes", "--ignore-copies", "*")
+	require.Equal(t, expected, listEventIDs(local.replay("site-01-1", "site-01"))[:len(expected)])
 }

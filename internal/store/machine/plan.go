@@ -214,15 +214,20 @@ func (v *View) planLogBackup(name string, isStale bool) (Manifest, []*eventlog.L
 	if err != nil {
 		return Manifest{}, nil, err
 	}
+	return v.planPrefixBackup(&found, mark)
+}
+
+// planPrefixBackup returns the manifest and the log of a backup of found up to mark.
+func (v *View) planPrefixBackup(found *source, mark event.Mark) (Manifest, []*eventlog.Log, error) {
 	if mark.Position == 0 {
-		return Manifest{}, nil, api.Errorf(api.CodeFailedPrecondition, "this node has no events of realm %q to back up", name)
+		return Manifest{}, nil, api.Errorf(api.CodeFailedPrecondition, "this node has no events of realm %q to back up", found.name)
 	}
 	last, err := readEvent(found.log, mark.Position)
 	manifest, checkpointErr := NewManifest(found.realm, mark, last.Time).withLatestCheckpoint(found.log)
 	deleted, logName := eventlog.Range{First: 1, Last: manifest.Floor().Position}, Origin{Realm: found.realm, Number: found.number}.LogName()
 	// Only a realm that dials this one reads its deleted events from this realm's archive.
 	isReadable := v.machine.config.HasNoUplink && v.ArchivedLog(logName).Mark.Position >= deleted.Last
-	if name != v.machine.realm && !isReadable && found.log.EventLog().IsLocal(deleted) {
+	if found.name != v.machine.realm && !isReadable && found.log.EventLog().IsLocal(deleted) {
 		// This realm cannot tell that the origin's archive still exists, so the mirror may be the last copy of the deleted prefix.
 		manifest.state.deleted = checkpoint.Root{}
 	}

@@ -17,6 +17,9 @@ import (
 	"github.com/kolvana/realmlog/internal/store/mergelog"
 )
 
+// maxListedMirrors keeps an error within the size of gRPC trailers.
+const maxListedMirrors = 50
+
 // RebuiltBackup has the logs as far as a node can read them, and an empty merge log.
 type RebuiltBackup struct {
 	Manifest Manifest
@@ -27,15 +30,19 @@ type RebuiltBackup struct {
 
 // PlanRebuiltBackup is PlanBackup for a node that lacks its Raft state or a part of a mirror, and so cannot supply the merged order.
 func (v *View) PlanRebuiltBackup() (rebuilt RebuiltBackup, _ error) {
+	stored, known, err := v.loadStoredHistories()
+	if err != nil {
+		return RebuiltBackup{}, err
+	}
 	manifest, ownLogs, err := v.planLogBackup(v.machine.realm, true)
-	if err != nil {
-		return RebuiltBackup{}, err
+	if api.CodeOf(err) == api.CodeFailedPrecondition && len(stored) > 0 {
+		var names []string
+		for _, history := range stored[:min(len(stored), maxListedMirrors)] {
+			names = append(names, findStoredName(&history, &known))
+		}
+		err = api.Errorf(api.CodeFailedPrecondition, "%s; save each of its %d mirrors and fork archives with `--stale --realm NAME`: %s",
+			api.AsError(err, api.CodeInternal).Message, len(stored), strings.Join(names, ", "))
 	}
-	known, err := v.loadSalvageState()
-	if err != nil {
-		return RebuiltBackup{}, err
-	}
-	stored, err := v.machine.listStoredHistories(known.histories)
 	if err != nil {
 		return RebuiltBackup{}, err
 	}
@@ -50,12 +57,51 @@ func (v *View) PlanRebuiltBackup() (rebuilt RebuiltBackup, _ error) {
 			return RebuiltBackup{}, err
 		}
 		if !isComplete {
-			rebuilt.Omissions = append(rebuilt.Omissions, fmt.Sprintf("%s after position %d", history.Name, history.Watermark.Position))
+			rebuilt.Omissions = append(rebuilt.Omissions, describeOmission(&history))
 		}
 		manifest.state.histories, rebuilt.Logs, previous = append(manifest.state.histories, history), append(rebuilt.Logs, log.EventLog()), log
 	}
 	rebuilt.Manifest = manifest
 	return rebuilt, nil
+}
+
+// PlanStoredMirrorBackup plans a backup of the mirror or fork archive called name on a node without Raft state, if its disk has that.
+func (v *View) PlanStoredMirrorBackup(name string) (rebuilt RebuiltBackup, isStored bool, _ error) {
+	stored, known, err := v.loadStoredHistories()
+	index := slices.IndexFunc(stored, func(history History) bool { return findStoredName(&history, &known) == name })
+	if index < 0 {
+		return RebuiltBackup{}, false, err
+	}
+	history := &stored[index]
+	log, isComplete, err := v.describeStoredHistory(history, &known)
+	if err != nil {
+		return RebuiltBackup{}, true, err
+	}
+	if !isComplete {
+		rebuilt.Omissions = []string{describeOmission(history)}
+	}
+	rebuilt.Manifest, rebuilt.Logs, err = v.planPrefixBackup(&source{name: name, realm: history.Realm, number: history.Number, log: log}, history.Watermark)
+	return rebuilt, true, err
+}
+
+// loadStoredHistories returns the results of listStoredHistories and loadSalvageState.
+func (v *View) loadStoredHistories() (stored []History, known state, err error) {
+	if known, err = v.loadSalvageState(); err == nil {
+		stored, err = v.machine.listStoredHistories(known.histories)
+	}
+	return stored, known, err
+}
+
+// findStoredName returns the name under which a result of listStoredHistories is read.
+func findStoredName(history *History, known *state) string {
+	if index := known.findLogName(history.LogName()); index >= 0 && known.histories[index].IsArchive() == history.IsArchive() {
+		return known.histories[index].Name
+	}
+	return history.Name
+}
+
+func describeOmission(history *History) string {
+	return fmt.Sprintf("%s after position %d", history.Name, history.Watermark.Position)
 }
 
 // CheckPlacedMirrorsReadable returns ErrMirrorBehind if neither this node, a peer nor the archive supplies a segment.
