@@ -139,7 +139,7 @@ func (c *coordinator) buildView(ctx context.Context, now time.Time, status *cons
 		c.mirrors.StartWriters(ctx)
 		local.Mirrors, local.OwnEnd = c.mirrors.BuildReports(), c.store.OwnLog().End()
 	}
-	state := plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !c.store.DiskFull(), IsStalled: status.IsStalled || c.mirrors.HasStalledWrite(now), HasMirrorError: c.mirrors.HasDiskError(now), Origins: origins, Members: status.Members}
+	state := plan.NodeState{Confirmed: status.Confirmed, HasLeader: status.Leader != "", Writable: !c.store.DiskFull(), IsStalled: status.IsStalled || c.mirrors.HasStalledWrite(now), UnwritableOrigins: c.mirrors.ListUnwritableOrigins(now), Origins: origins, Members: status.Members}
 	c.health.Update(now, state, local, peers)
 	local.Links = c.links.buildReports(local.HasQuorum)
 	view := plan.NewView(local, peers)

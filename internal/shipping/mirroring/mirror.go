@@ -41,12 +41,14 @@ func (s *Set) HasStalledWrite(now time.Time) bool {
 	})
 }
 
-// HasDiskError reports whether the local disk has just failed an attempt to extend a mirror, for another reason than a lack of space.
-func (s *Set) HasDiskError(now time.Time) bool {
-	return slices.ContainsFunc(s.List(), func(mirror *Mirror) bool {
-		errorTime := mirror.diskErrorTime.Load()
-		return errorTime != nil && now.Sub(*errorTime) < replica.MaxRetryDelay
-	})
+// ListUnwritableOrigins returns the mirrors that the local disk has just failed to extend, for another reason than a lack of space.
+func (s *Set) ListUnwritableOrigins(now time.Time) (origins []string) {
+	for _, mirror := range s.List() {
+		if errorTime := mirror.diskErrorTime.Load(); errorTime != nil && now.Sub(*errorTime) < replica.MaxRetryDelay {
+			origins = append(origins, mirror.Origin)
+		}
+	}
+	return origins
 }
 
 // observeError takes the result of an attempt. The error of a source arrives as text, so an fs.PathError is local.

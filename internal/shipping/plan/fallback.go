@@ -22,6 +22,16 @@ func (v *View) isFallback() bool {
 	})
 }
 
+// isFallbackFor is isFallback, unless this node cannot write the mirror of realm.
+func (v *View) isFallbackFor(realm string) bool {
+	return v.isFallback() && !slices.Contains(v.Local.unwritableOrigins, realm)
+}
+
+// keepsAcceptedLink reports whether at most the mirrors of other realms keep this node from being Eligible.
+func (v *View) keepsAcceptedLink(realm string) bool {
+	return v.Local.servesWritableOrigins && !slices.Contains(v.Local.unwritableOrigins, realm)
+}
+
 // Admitter decides which dials a node accepts. The zero value is ready to use.
 type Admitter struct {
 	refusedDials map[string]dialPeriod
@@ -39,7 +49,7 @@ func (a *Admitter) AdmitDial(now time.Time, view *View, realm string) bool {
 		delete(a.fallbackRealms, realm)
 		return true
 	}
-	if !view.isFallback() || view.hasAcceptedLink(realm) {
+	if !view.isFallbackFor(realm) || view.hasAcceptedLink(realm) {
 		delete(a.refusedDials, realm)
 		return false
 	}
@@ -58,10 +68,11 @@ func (a *Admitter) AdmitDial(now time.Time, view *View, realm string) bool {
 	return true
 }
 
-// ShouldClose is View.ShouldClose, except for a link that a fallback node has admitted. Any
-// earlier link closes, so that all nodes of the realm at its other end search for a better one.
+// ShouldClose is View.ShouldClose, except for a link that a fallback node has admitted, or that the fault does
+// not affect. Any other closes, so that all nodes of the realm at its other end search for a better one.
 func (a *Admitter) ShouldClose(view *View, id LinkID) bool {
-	return view.ShouldClose(id) && (id.Dialed || !a.fallbackRealms[id.Realm] || !view.isFallback())
+	isKept := view.keepsAcceptedLink(id.Realm) || a.fallbackRealms[id.Realm] && view.isFallbackFor(id.Realm)
+	return view.ShouldClose(id) && (id.Dialed || !isKept)
 }
 
 // hasAcceptedLink reports whether a node in the view has a working link that realm has dialed.
@@ -77,7 +88,8 @@ func (v *View) hasAcceptedLink(realm string) bool {
 // findMoveFromFallback names no node, because the realm may reach one that this node does not.
 func (b *Balancer) findMoveFromFallback(now time.Time, view *View) (move Move, found bool) {
 	for _, link := range view.Local.Links {
-		if at, isRequested := b.requested[link.LinkID]; !link.Dialed && link.Open && (!isRequested || now.Sub(at) >= fallbackMoveInterval) {
+		at, isRequested := b.requested[link.LinkID]
+		if !link.Dialed && link.Open && !view.keepsAcceptedLink(link.Realm) && (!isRequested || now.Sub(at) >= fallbackMoveInterval) {
 			return Move{Link: link.LinkID}, true
 		}
 	}

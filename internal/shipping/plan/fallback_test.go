@@ -78,8 +78,30 @@ func TestPeerProposesTheWatermarksOfAHalfConnectedReceiver(t *testing.T) {
 
 func TestNodeWithOneUnwritableMirrorAcceptsTheOnlyLinkOfASite(t *testing.T) {
 	state, reports := healthyState, makeReports(0, 0, 0)
-	state.HasMirrorError = true
+	state.UnwritableOrigins = []string{"other-site"}
 	new(Health).Update(startTime, state, reports[0], reports[1:])
 	require.False(t, reports[0].Eligible)
 	require.True(t, isAdmittedAfterRefusal(makeView(reports, 0), fallbackDelay))
+}
+
+func TestNodeGivesUpOnlyTheLinkOfItsUnwritableMirror(t *testing.T) {
+	var health Health
+	state, reports := healthyState, makeReports(0, 0, 0)
+	affected, unaffected := LinkID{Realm: "site", Serial: 1}, LinkID{Realm: "other-site", Serial: 1}
+	addLink(reports[0], unaffected)
+	state.UnwritableOrigins = []string{affected.Realm}
+	health.Update(startTime, state, reports[0], reports[1:])
+	view, admitter := makeView(reports, 0), Admitter{fallbackRealms: map[string]bool{affected.Realm: true}}
+	require.True(t, admitter.ShouldClose(view, affected))
+	require.False(t, isAdmittedAfterRefusal(view, fallbackDelay))
+	require.False(t, admitter.ShouldClose(view, unaffected))
+	_, isMoved := new(Balancer).Step(startTime, view)
+	require.False(t, isMoved)
+
+	state.IsStalled = true
+	health.Update(startTime, state, reports[0], reports[1:])
+	require.True(t, admitter.ShouldClose(makeView(reports, 0), unaffected))
+
+	health.Update(startTime.Add(stallAvoidanceTime), healthyState, reports[0], reports[1:])
+	require.True(t, admitter.AdmitDial(startTime.Add(stallAvoidanceTime), makeView(reports, 0), affected.Realm))
 }

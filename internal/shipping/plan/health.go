@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -26,10 +27,10 @@ type NodeState struct {
 	Writable bool
 	// IsStalled is true while the node refuses proposals because of its disk, or a write to a mirror hangs.
 	IsStalled bool
-	// HasMirrorError is true while the disk refuses the writes of some mirror. The others may work.
-	HasMirrorError bool
-	Origins        []Origin
-	Members        []api.Member
+	// UnwritableOrigins lists the mirrors whose writes the disk refuses. The others may work.
+	UnwritableOrigins []string
+	Origins           []Origin
+	Members           []api.Member
 }
 
 // Health derives the flags of a node's Report. The zero value is that of a node at boot.
@@ -46,8 +47,8 @@ type Health struct {
 	targetTime  time.Time
 	// stalledAt is the last time at which the node's disk or its copies to its peers were stalled.
 	stalledAt time.Time
-	// mirrorErrorAt is the last time with NodeState.HasMirrorError.
-	mirrorErrorAt time.Time
+	// unwritableAt has the last time at which each origin was in NodeState.UnwritableOrigins, for stallAvoidanceTime.
+	unwritableAt map[string]time.Time
 	// unspread has the origins of which the node has synced events that no peer has.
 	unspread map[string]spreadProgress
 }
@@ -84,14 +85,25 @@ func (h *Health) Update(now time.Time, state NodeState, local *Report, peers []*
 	if h.detectUnspreadMirror(now, state, local, peers) || state.IsStalled {
 		h.stalledAt = now
 	}
-	if state.HasMirrorError {
-		h.mirrorErrorAt = now
-	}
+	local.unwritableOrigins = h.updateUnwritableOrigins(now, state.UnwritableOrigins)
 	// A receiver proposes its watermarks, for which a majority must copy from it and report back.
 	disconnected := slices.Concat(local.Unreachable, listDeafPeers(local.Node, peers))
 	canCarryLink := local.Eligible && now.Sub(h.stalledAt) >= stallAvoidanceTime
-	local.Eligible = canCarryLink && hasMajorityWithout(state.Members, disconnected) && now.Sub(h.mirrorErrorAt) >= stallAvoidanceTime
+	local.servesWritableOrigins = canCarryLink && hasMajorityWithout(state.Members, disconnected)
+	local.Eligible = local.servesWritableOrigins && len(local.unwritableOrigins) == 0
 	local.canBeFallback = canCarryLink && !local.Eligible
+}
+
+// updateUnwritableOrigins returns those that were in current within stallAvoidanceTime.
+func (h *Health) updateUnwritableOrigins(now time.Time, current []string) []string {
+	if h.unwritableAt == nil {
+		h.unwritableAt = map[string]time.Time{}
+	}
+	for _, origin := range current {
+		h.unwritableAt[origin] = now
+	}
+	maps.DeleteFunc(h.unwritableAt, func(_ string, errorTime time.Time) bool { return now.Sub(errorTime) >= stallAvoidanceTime })
+	return slices.Sorted(maps.Keys(h.unwritableAt))
 }
 
 func hasMajorityWithout(members []api.Member, excluded []string) bool {

@@ -31,6 +31,10 @@ type Report struct {
 	// canBeFallback is true if the node is not Eligible only because it exchanges no reports
 	// with a majority, or cannot write some mirror. It is not encoded.
 	canBeFallback bool
+	// unwritableOrigins lists the mirrors whose writes have recently failed, and servesWritableOrigins
+	// is true if nothing else keeps the node from being Eligible. Neither is encoded.
+	unwritableOrigins     []string
+	servesWritableOrigins bool
 	// IsFull is true while the node cannot write its mirrors.
 	IsFull bool
 	// Unreachable lists the members whose reports the node lacks.
