@@ -14,3 +14,4 @@ because that connection had received nothing. The bytes of the bulk connection n
 **Cost.** If only the control connection dies while a slow transfer runs, its receiver can take 2 minutes to notice, instead of 14 s. An end that receives no transfer still takes 14 s.
 
 **Limit.** A block that is interrupted starts again, so a link must stay up for as long as the largest block takes.
+`TestKnownIssueInterruptedBlockContinuesOverTheNextLink` shows that. To continue inside a block needs a change of the protocol.

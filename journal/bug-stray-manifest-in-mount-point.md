@@ -18,3 +18,4 @@ The seed passes since the [count of mount changes](bug-archive-unmounted-during-
 **Cost.** One read of the manifest for each batch, and one of a byte for each epoch. A store that lacks a recorded catalog, such as a lagging replica of a bucket, now needs `new-archive`.
 
 **Limit.** A complete earlier copy still passes until some log has archived a segment that it lacks.
+So does an empty mount point while the realm has no recorded upload. `TestKnownIssueNothingIsArchivedToAMountPointThatTheRealmCannotTellFromItsArchive` shows both.

@@ -12,3 +12,4 @@ The replicated `SourceHistory` was rejected as evidence. It outlasts a cut, duri
 **Test.** `TestTokenOfAHistoryThatTheLinkedOriginLacksIsRefused` fails without the fix.
 
 **Limit.** Without a direct link, as during a cut or for a relayed mirror, the acceptance is still provisional. The token does not move meanwhile, so the refusal comes later.
+`TestKnownIssueTokenOfAnUnknownHistoryIsRefusedWithoutALink` shows that. A refusal would also hit the valid tokens of a site that was restored during the cut.

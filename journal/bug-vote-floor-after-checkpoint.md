@@ -18,3 +18,4 @@ A realm that needed its vote had no leader, although a peer had the whole log.
 **Test.** `TestVoteFloorSurvivesDamageToTheFirstStateAfterARelease` failed before.
 
 **Cost.** 16 more States per checkpoint, and no further write or sync. **Limit.** If the checkpoint is the last record and has the only State, there is still no floor.
+`TestKnownIssueVoteFloorSurvivesDamageToACheckpointThatIsTheLastRecord` shows that.

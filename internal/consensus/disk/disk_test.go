@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kolvana/realmlog/internal/base/bincodec"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/wire"
 	"github.com/kolvana/realmlog/internal/format"
@@ -223,38 +224,47 @@ func TestDeletedFileWithTheLastEntryIsReportedAfterATornWrite(t *testing.T) {
 	}
 }
 
+// loadVoteFloorAfterDamage damages a checkpoint record that has released all earlier ones and precedes laterRecordCount records.
+func loadVoteFloorAfterDamage(t *testing.T, laterRecordCount uint64) *wire.EntryID {
+	fs := vfs.NewMemory()
+	options := newOptions(fs)
+	options.WAL = wal.Options{MinFileBytes: 32 << 10, MaxFileBytes: 32 << 10}
+	d, stored, err := Open(options)
+	require.NoError(t, err)
+	stored.State.RealmID, stored.State.Membership.Format = uuid.UUID{1}, format.V2
+	writeEntry := func(index uint64, state *wire.State, dataBytes int) {
+		entry := &raftpb.Entry{Index: new(index), Term: new(uint64(1)), Data: make([]byte, dataBytes)}
+		require.NoError(t, d.Write(&wire.Record{HardState: wire.HardState{Term: 1, Commit: index}, State: state, Entries: []*raftpb.Entry{entry}}))
+	}
+	// The large entry fills a file, so the checkpoint releases every earlier State.
+	writeEntry(1, stored.State, 1)
+	writeEntry(2, nil, 64<<10)
+	checkpoint := &wire.Checkpoint{Index: 2, Term: 1, Manifest: make([]byte, 2000)}
+	require.NoError(t, d.Write(&wire.Record{HardState: wire.HardState{Term: 1, Commit: 2}, State: stored.State, Checkpoint: checkpoint}))
+	require.NoError(t, d.Maintain())
+	for index := range laterRecordCount {
+		writeEntry(3+index, nil, 1)
+	}
+	require.NoError(t, d.Close())
+
+	names, err := fs.List("/raft/wal")
+	require.NoError(t, err)
+	path := "/raft/wal/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".wal") })]
+	content, err := vfs.ReadFile(fs, path)
+	require.NoError(t, err)
+	content[bytes.Index(content, []byte("time_us"))] ^= 1
+	require.NoError(t, waltest.OverwriteFile(fs, path, content))
+	state := loadStored(t, fs).State
+	require.Equal(t, wire.DamageCorrupt, state.Damage)
+	return state.VoteFloor
+}
+
 func TestVoteFloorSurvivesDamageToTheFirstStateAfterARelease(t *testing.T) {
 	for _, laterRecordCount := range []uint64{1, 5, 40} {
-		fs := vfs.NewMemory()
-		options := newOptions(fs)
-		options.WAL = wal.Options{MinFileBytes: 32 << 10, MaxFileBytes: 32 << 10}
-		d, stored, err := Open(options)
-		require.NoError(t, err)
-		stored.State.RealmID, stored.State.Membership.Format = uuid.UUID{1}, format.V2
-		writeEntry := func(index uint64, state *wire.State, dataBytes int) {
-			entry := &raftpb.Entry{Index: new(index), Term: new(uint64(1)), Data: make([]byte, dataBytes)}
-			require.NoError(t, d.Write(&wire.Record{HardState: wire.HardState{Term: 1, Commit: index}, State: state, Entries: []*raftpb.Entry{entry}}))
-		}
-		// The large entry fills a file, so the checkpoint releases every earlier State.
-		writeEntry(1, stored.State, 1)
-		writeEntry(2, nil, 64<<10)
-		checkpoint := &wire.Checkpoint{Index: 2, Term: 1, Manifest: make([]byte, 2000)}
-		require.NoError(t, d.Write(&wire.Record{HardState: wire.HardState{Term: 1, Commit: 2}, State: stored.State, Checkpoint: checkpoint}))
-		require.NoError(t, d.Maintain())
-		for index := range laterRecordCount {
-			writeEntry(3+index, nil, 1)
-		}
-		require.NoError(t, d.Close())
-
-		names, err := fs.List("/raft/wal")
-		require.NoError(t, err)
-		path := "/raft/wal/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".wal") })]
-		content, err := vfs.ReadFile(fs, path)
-		require.NoError(t, err)
-		content[bytes.Index(content, []byte("time_us"))] ^= 1
-		require.NoError(t, waltest.OverwriteFile(fs, path, content))
-		state := loadStored(t, fs).State
-		require.Equal(t, wire.DamageCorrupt, state.Damage)
-		require.Equal(t, &wire.EntryID{Term: 1, Index: 2 + laterRecordCount}, state.VoteFloor)
+		require.Equal(t, &wire.EntryID{Term: 1, Index: 2 + laterRecordCount}, loadVoteFloorAfterDamage(t, laterRecordCount))
 	}
+}
+
+func TestKnownIssueVoteFloorSurvivesDamageToACheckpointThatIsTheLastRecord(t *testing.T) {
+	knownissue.ExpectFailure(t, loadVoteFloorAfterDamage(t, 0) != nil, "a node has no vote floor if its damaged last record has the only State")
 }

@@ -145,3 +145,25 @@ func TestKnownIssueUnrecordedPrefixIsReadableOnceItsObjectsAreCopiedBack(t *test
 	_, err = f.newReader(0, false).FindSegment(logs[0].Catalog, 1)
 	knownissue.ExpectFailure(t, err == nil, "a log that was restored without its catalog knows no key of the lost archive")
 }
+
+func TestKnownIssueNothingIsArchivedToAMountPointThatTheRealmCannotTellFromItsArchive(t *testing.T) {
+	t.Parallel()
+	for name, hasRecordedUpload := range map[string]bool{"earlier copy with every segment": true, "no recorded upload": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newSensorFixture(t, 2200)
+			writer, mount := f.newMountedWriter()
+			f.archiveAndClean(writer, 10)
+			mounted, unmounted := f.store, new(objectstoretest.Memory)
+			if hasRecordedUpload {
+				f.archivedHistory, unmounted = testHistory, f.copyObjects("")
+			}
+			f.archiveAndClean(writer, 20)
+
+			f.store, mount.Store = unmounted, unmounted
+			err := f.tryArchive(f.newWriter(), 2200)
+			f.store = mounted
+			f.requireRestorable(20)
+			knownissue.ExpectFailure(t, err != nil, "a new writer uploads to the mount point of an unmounted archive")
+		})
+	}
+}
