@@ -79,7 +79,9 @@ func TestLostSiteIsRestoredFromTheMirrorOfANodeWithoutRaftState(t *testing.T) {
 	local.appendEvents("site-01", 700)
 	expected := listEventIDs(local.requireMirrored("hq", "site-01"))
 	survivor := local.Node("hq-1")
-	local.WaitForStatus(survivor.Name, func(status api.Status) bool { return int(fleet.FindReadablePosition(status, "site-01")) >= len(expected) })
+	local.WaitForStatus(survivor.Name, func(status api.Status) bool {
+		return int(fleet.FindReadablePosition(status, "site-01")) >= len(expected)
+	})
 	local.Stop(local.ListNodeNames("hq")...)
 	local.replaceAllDisks("site-01")
 	require.NoError(t, os.RemoveAll(filepath.Join(survivor.DataDirectory, "raft")))
