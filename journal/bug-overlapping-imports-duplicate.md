@@ -69,7 +69,11 @@ A first design refused at once, which would refuse every rotated log with a cons
 and the file is refused only if all are stored, or all up to a batch boundary at which that import has stopped.
 Reporting them as stored was rejected: another file with equal lines would lose them without an error.
 
-The tests in `internal/cli/importer/shorter_copy_test.go` failed before, apart from that of another file.
+That version caused a regression, which a tester found: two logs with five different lines and then an equal sixth. The second was refused for good, and the advised `--overlap append` would have stored its first five again.
+The lines before the anchor had not been compared, and cannot be, because an import does not record which one it continues. The search now counts the files that have reached that index and those that have passed it.
+If another file was waiting there, or the import is not longer, the lines are stored. `--overlap extend` overrides a refusal that remains, and keeps the earlier parts.
+
+The tests in `internal/cli/importer/shorter_copy_test.go` failed before, apart from those of other files. `TestGrownFileWhoseNewLinesEqualThoseOfAnotherIsStored` failed with the first version.
 
 Cost, by reading: one read of 100 events for a file that has grown, if its stream has no other writers. The first import of a file reads up to 100,000 events or 32 MiB.
 A new log that so far equals the start of an earlier one is refused until it differs.
@@ -77,7 +81,7 @@ A new log that so far equals the start of an earlier one is refused until it dif
 ## Still open
 
 - Without a read grant, an import cannot skip the events of other writers. After three conflicts it drops the condition, because a refusal would stop such importers for good.
-- A shorter copy is not found without a read grant, behind the bound of the search, or if the longer import is deleted and unreachable. A refusal after a failed read would stop imports at a cut-off site.
+- A shorter copy is not found without a read grant, behind the bound of the search, if another file has ended at the same index, or if the longer import is deleted and unreachable. A refusal after a failed read would stop imports at a cut-off site.
   An ID from the digest of the first lines would need no read, but an earlier client that completes the import would store that line again.
 
 The known-issue tests in `internal/cli/importer` have an import without a condition, and an older copy without a read grant.

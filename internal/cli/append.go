@@ -59,7 +59,7 @@ can be run again: stored events are skipped.`,
 	flags.StringVar(&options.expectedVersion, "expected-version", "any", "last version of STREAM, or no_stream, stream_exists or any")
 	flags.TextVar(&options.expectedHistory, "expected-history", options.expectedHistory, "history `ID` in which --expected-version was read; fails if that event is lost")
 	flags.StringVarP(&options.file, "file", "f", "-", "`file` to import; - is standard input")
-	flags.StringVar(&options.overlap, "overlap", "", "`action` for first lines without IDs that equal an earlier import: skip if the file has grown, or append (default: refuse)")
+	flags.StringVar(&options.overlap, "overlap", "", "`action` for first lines without IDs that equal an earlier import: skip if the file has grown, extend if it is also not an older copy, or append (default: refuse)")
 	flags.BoolVar(&options.raw, "raw", false, "import each line as the data of an event of --type")
 	command.MarkFlagsMutuallyExclusive("data", "data-file", "file")
 	flags.StringVar(&options.format, "format", "", "events (JSON Lines), raw, csv or cloudevents (default: csv for a .csv file, else events)")

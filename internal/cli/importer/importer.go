@@ -81,8 +81,8 @@ func Import(ctx context.Context, store Appender, input io.Reader, options Option
 	if (options.Stream == "" || options.Fields.Stream != "") && options.ExpectedVersion != api.AnyVersion {
 		return Summary{}, api.Errorf(api.CodeInvalidArgument, "an expected version needs one stream for all lines")
 	}
-	if !slices.Contains([]Overlap{"", OverlapSkip, OverlapAppend}, options.Overlap) {
-		return Summary{}, api.Errorf(api.CodeInvalidArgument, "--overlap %.80q must be %s or %s", options.Overlap, OverlapSkip, OverlapAppend)
+	if !slices.Contains([]Overlap{"", OverlapSkip, OverlapAppend, OverlapExtend}, options.Overlap) {
+		return Summary{}, api.Errorf(api.CodeInvalidArgument, "--overlap %.80q must be %s or %s, or %s if a refusal names that", options.Overlap, OverlapSkip, OverlapAppend, OverlapExtend)
 	}
 	lock := newInputLock(input, options.Stream)
 	defer lock.release()
@@ -98,7 +98,7 @@ func Import(ctx context.Context, store Appender, input io.Reader, options Option
 			}
 		case !errors.Is(err, errAnchorOutdated):
 			return summary, err
-		case attempt == maxConditionalAttempts && options.Overlap == OverlapSkip && source.hasReadableAnchorVersion():
+		case attempt == maxConditionalAttempts && options.Overlap.isGrowing() && source.hasReadableAnchorVersion():
 			return summary, api.Errorf(api.CodeFailedPrecondition, "other writers keep changing the stream of the first new line, "+
 				"so a concurrent import of this file cannot be ruled out; repeat the import, or give the lines IDs")
 		}

@@ -30,7 +30,11 @@ const (
 	OverlapSkip Overlap = "skip"
 	// OverlapAppend treats them as new events, because it is another file.
 	OverlapAppend Overlap = "append"
+	// OverlapExtend is OverlapSkip for a file whose other lines are new events, even if a longer import has equal ones.
+	OverlapExtend Overlap = "extend"
 )
+
+func (o Overlap) isGrowing() bool { return o == OverlapSkip || o == OverlapExtend }
 
 // filePrefix is the part of a file that ends with one line.
 type filePrefix struct {
@@ -209,7 +213,7 @@ func (o *overlapSearch) selectParts(ctx context.Context, overlap Overlap) ([]fil
 	switch wasOnePart, err := o.probeAnchor(ctx, o.firstAnchor, o.wholeFile); {
 	case err != nil || wasOnePart:
 		return onePart, err
-	case overlap == OverlapSkip || slices.Contains(o.imported, o.wholeFile):
+	case overlap.isGrowing() || slices.Contains(o.imported, o.wholeFile):
 		return parts, nil
 	case overlap == OverlapAppend:
 		return onePart, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,61 +30,95 @@ func (s *source) checkShorterCopy(ctx context.Context, store Appender) error {
 	if s.options.Overlap != OverlapSkip || !s.hasNewAnchor || !s.hasReadableAnchorVersion() || *s.anchorVersion == api.NoStream {
 		return nil
 	}
-	for _, idPrefix := range s.listCandidatePrefixes(ctx, store) {
-		if err := s.compareWithImport(ctx, store, idPrefix); err != nil {
+	for _, candidate := range s.listCandidates(ctx, store) {
+		if err := s.compareWithImport(ctx, store, candidate); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-// listCandidatePrefixes returns the ID prefixes of the imports that may have stored the new anchor, newest first.
-// The search ends at a read error, so that an unreachable archive or uplink stops no import.
-func (s *source) listCandidatePrefixes(ctx context.Context, store Appender) (idPrefixes []string) {
-	suffix, eventCount, byteCount, oldestPrefix := strconv.Itoa(s.newAnchor.eventIndex), 0, 0, ""
-	ownPrefixes := map[string]bool{}
+// candidateImport may have stored the new anchor as a line of the same file.
+type candidateImport struct {
+	idPrefix string
+	// isLonger is false if the import may have no more lines than the file.
+	isLonger bool
+	// continuedCount is the count of the earlier events with the anchor's index, minus that of other files' events with the
+	// index before it. If it becomes negative, another file has ended at that index too, and the import may continue that one.
+	continuedCount int
+}
+
+// listCandidates returns the candidates in the stream of the new anchor, newest first.
+func (s *source) listCandidates(ctx context.Context, store Appender) (candidates []candidateImport) {
+	anchorIndex, lastIndex := s.newAnchor.eventIndex, s.parts[len(s.parts)-1].eventIndex
+	ownPrefixes, longerPrefixes, oldestPrefix, hasSeenOwnPart := map[string]bool{}, map[string]bool{}, "", false
 	for _, part := range s.parts {
 		ownPrefixes[part.idPrefix] = true
 	}
-	request := api.ReadStreamRequest{Stream: s.newAnchor.stream, Backward: true, Limit: firstSearchPageEvents}
-	page, err := store.ReadStream(ctx, request)
-	if err == nil && page.LastVersion < *s.anchorVersion {
-		waiting, cancel := context.WithTimeout(ctx, mirrorWaitTimeout)
-		_, _ = store.ReadStream(waiting, api.ReadStreamRequest{Stream: request.Stream, From: s.anchorVersion, Limit: 1, Wait: true})
-		cancel()
-		page, err = store.ReadStream(ctx, request)
-	}
-	for err == nil && len(page.Events) > 0 {
-		for index := range page.Events {
-			stored := &page.Events[index]
-			eventCount, byteCount = eventCount+1, byteCount+len(stored.Data)+len(stored.Metadata)
-			if !strings.HasPrefix(stored.ID, derivedIDPrefix) {
-				continue
-			}
-			oldestPrefix = stored.ID[:strings.LastIndexByte(stored.ID, '-')+1]
-			if stored.ID[len(oldestPrefix):] == suffix && hashContent(stored.Type, stored.Data, stored.Metadata) == s.newAnchor.contentHash {
-				idPrefixes = append(idPrefixes, oldestPrefix)
-			}
-			// A longer import stores its anchor after all lines that the earlier parts have in that stream.
-			if ownPrefixes[oldestPrefix] || len(idPrefixes) == maxSearchCandidates {
-				return idPrefixes
+	for stored := range s.readRecentEvents(ctx, store) {
+		idPrefix := stored.ID[:strings.LastIndexByte(stored.ID, '-')+1]
+		eventIndex, err := strconv.Atoi(stored.ID[len(idPrefix):])
+		if err != nil || !strings.HasPrefix(idPrefix, derivedIDPrefix) {
+			continue
+		}
+		// A longer import stores its anchor after all lines that the earlier parts have in that stream.
+		hasSeenOwnPart, oldestPrefix = hasSeenOwnPart || ownPrefixes[idPrefix], idPrefix
+		longerPrefixes[idPrefix] = longerPrefixes[idPrefix] || eventIndex > lastIndex
+		for index := range candidates {
+			if eventIndex == anchorIndex {
+				candidates[index].continuedCount++
+			} else if eventIndex == anchorIndex-1 && !ownPrefixes[idPrefix] {
+				candidates[index].continuedCount--
 			}
 		}
-		lastVersion := page.Events[len(page.Events)-1].Version
-		if lastVersion == 0 {
-			return idPrefixes
+		candidates = slices.DeleteFunc(candidates, func(candidate candidateImport) bool { return candidate.continuedCount < 0 })
+		if eventIndex == anchorIndex && !hasSeenOwnPart && len(candidates) < maxSearchCandidates &&
+			hashContent(stored.Type, stored.Data, stored.Metadata) == s.newAnchor.contentHash {
+			// From index 0 on, an import with equal lines has another digest only if it is longer.
+			candidates = append(candidates, candidateImport{idPrefix: idPrefix, isLonger: anchorIndex == 0 || longerPrefixes[idPrefix]})
 		}
-		if eventCount >= maxSearchEvents || byteCount >= maxSearchBytes {
-			break
+		if eventIndex <= anchorIndex {
+			oldestPrefix = ""
 		}
-		request.From, request.Limit, request.History = new(lastVersion-1), api.MaxPageEvents, page.History
-		page, err = store.ReadStream(ctx, request)
+		if hasSeenOwnPart && len(candidates) == 0 {
+			return nil
+		}
 	}
-	// The search has ended inside this import, whose anchor may precede the events that were read.
-	if oldestPrefix != "" && !slices.Contains(idPrefixes, oldestPrefix) {
-		idPrefixes = append(idPrefixes, oldestPrefix)
+	// The search has ended inside this import. Only from index 0 on do probes compare all lines of the file with it.
+	if oldestPrefix != "" && anchorIndex == 0 {
+		candidates = append(candidates, candidateImport{idPrefix: oldestPrefix, isLonger: true})
 	}
-	return idPrefixes
+	return candidates
+}
+
+// readRecentEvents yields the stream of the new anchor backward, within the bounds of the search.
+// It ends at a read error, so that an unreachable archive or uplink stops no import.
+func (s *source) readRecentEvents(ctx context.Context, store Appender) iter.Seq[*api.Event] {
+	return func(yield func(*api.Event) bool) {
+		request := api.ReadStreamRequest{Stream: s.newAnchor.stream, Backward: true, Limit: firstSearchPageEvents}
+		page, err := store.ReadStream(ctx, request)
+		if err == nil && page.LastVersion < *s.anchorVersion {
+			waiting, cancel := context.WithTimeout(ctx, mirrorWaitTimeout)
+			_, _ = store.ReadStream(waiting, api.ReadStreamRequest{Stream: request.Stream, From: s.anchorVersion, Limit: 1, Wait: true})
+			cancel()
+			page, err = store.ReadStream(ctx, request)
+		}
+		for eventCount, byteCount := 0, 0; err == nil && len(page.Events) > 0; {
+			for index := range page.Events {
+				stored := &page.Events[index]
+				eventCount, byteCount = eventCount+1, byteCount+len(stored.Data)+len(stored.Metadata)
+				if !yield(stored) {
+					return
+				}
+			}
+			lastVersion := page.Events[len(page.Events)-1].Version
+			if lastVersion == 0 || eventCount >= maxSearchEvents || byteCount >= maxSearchBytes {
+				return
+			}
+			request.From, request.Limit, request.History = new(lastVersion-1), api.MaxPageEvents, page.History
+			page, err = store.ReadStream(ctx, request)
+		}
+	}
 }
 
 func hashContent(eventType string, data, metadata []byte) uint64 {
@@ -92,11 +127,15 @@ func hashContent(eventType string, data, metadata []byte) uint64 {
 
 var errOtherFile = errors.New("the import has other lines than the file")
 
-// compareWithImport returns a refusal if the lines from the new anchor on are stored under idPrefix, as far as that import has proceeded.
-func (s *source) compareWithImport(ctx context.Context, store Appender, idPrefix string) error {
+// compareWithImport returns a refusal if the lines from the new anchor on are stored under the IDs of candidate, as far as that import has proceeded.
+func (s *source) compareWithImport(ctx context.Context, store Appender, candidate candidateImport) error {
+	override := OverlapAppend
+	if len(s.parts) > 1 {
+		override = OverlapExtend
+	}
 	compared := *s
 	compared.parts = slices.Clone(s.parts)
-	compared.parts[len(s.parts)-1].idPrefix = idPrefix
+	compared.parts[len(s.parts)-1].idPrefix = candidate.idPrefix
 	batchCount := 0
 	err := compared.splitBatches(func(batch []record) error {
 		if len(batch) == 0 || batch[0].lineNumber < s.newAnchor.lineNumber {
@@ -109,9 +148,9 @@ func (s *source) compareWithImport(ctx context.Context, store Appender, idPrefix
 				return err
 			// An import that has stored its anchor has the whole batch of it, and may have stopped before any later one.
 			case code == api.CodeWrongExpectedVersion && batchCount > 1:
-				return api.Errorf(api.CodeFailedPrecondition, "the lines before line %d equal the start of another file whose import has not finished, and lack IDs; "+
-					"if this is a copy of that file, import that file, or the lines that are not stored as a separate file; pass --overlap %s if all lines are new events",
-					batch[0].lineNumber, OverlapAppend)
+				return api.Errorf(api.CodeFailedPrecondition, "the lines from %d to before line %d equal those of another file whose import has not finished, and lack IDs; "+
+					"if this is a copy of that file, import that file, or the lines that are not stored as a separate file; pass --overlap %s if they are new events",
+					s.newAnchor.lineNumber, batch[0].lineNumber, override)
 			case code != "":
 				return errOtherFile
 			}
@@ -119,10 +158,10 @@ func (s *source) compareWithImport(ctx context.Context, store Appender, idPrefix
 		return nil
 	})
 	switch {
-	case err == nil:
-		return api.Errorf(api.CodeFailedPrecondition, "all lines equal the start of a longer file that was imported earlier, and lack IDs; "+
-			"if this is an older copy of that file, they are already stored; pass --overlap %s if they are new events", OverlapAppend)
-	case errors.Is(err, errOtherFile):
+	case err == nil && candidate.isLonger:
+		return api.Errorf(api.CodeFailedPrecondition, "the lines from %d on equal those of a longer file that was imported earlier, and lack IDs; "+
+			"if this is an older copy of that file, they are already stored; pass --overlap %s if they are new events", s.newAnchor.lineNumber, override)
+	case err == nil || errors.Is(err, errOtherFile):
 		return s.rewindInput()
 	}
 	return err

@@ -95,6 +95,32 @@ func TestOlderCopyIsComparedInAllItsStreams(t *testing.T) {
 	require.NoError(t, importLines(`{"stream":"hq/a","data":1,"metadata":{"host":2}}`, second))
 }
 
+func TestGrownFileWhoseNewLinesEqualThoseOfAnotherIsStored(t *testing.T) {
+	first, second, grown := formatNumbers(100, 5), formatNumbers(200, 5), "7\n"
+	for _, texts := range [][]string{
+		{first, second, first + grown},
+		{first, second, first + grown + "8\n"},
+		{second, first, first + grown + "8\n"},
+		{second, first + grown + "8\n"},
+	} {
+		f := newLogFixture(t)
+		f.requireImports(texts...)
+		before := f.readStream()
+		f.requireImports(second + grown)
+		require.Equal(t, before+grown, f.readStream())
+	}
+}
+
+func TestOlderCopyIsRefusedAfterAnotherFileWithImportsOfEqualLengths(t *testing.T) {
+	f, options := newLogFixture(t), logOptions
+	f.requireImports(formatNumbers(900, 10), formatNumbers(900, 20), formatNumbers(0, 10), formatNumbers(0, 20))
+	f.requireRefusal(formatNumbers(0, 15), "--overlap extend")
+	options.Overlap = OverlapExtend
+	summary, err := Import(t.Context(), f.store, strings.NewReader(formatNumbers(0, 15)), options)
+	require.NoError(t, err)
+	require.Equal(t, Summary{AppendedCount: 5, DuplicateCount: 10, TotalCount: 15}, summary)
+}
+
 func TestKnownIssueOlderCopyWithoutAReadGrantStoresNoLineTwice(t *testing.T) {
 	f := newLogFixture(t)
 	f.requireImports(formatNumbers(0, 200))

@@ -79,7 +79,7 @@ func (s *source) checkIfSeekable(ctx context.Context, store Appender) (int, erro
 		return 0, nil
 	}
 	whole := *s
-	eventCount, err := s.checkFile(ctx, store, s.options.Overlap == OverlapSkip || isOpenForWriting(s.input))
+	eventCount, err := s.checkFile(ctx, store, s.options.Overlap.isGrowing() || isOpenForWriting(s.input))
 	if s.hasUnfinishedLine {
 		// An earlier import may have included that line, and then derived other IDs for all lines.
 		if _, err := seeker.Seek(s.start, io.SeekStart); err != nil {
