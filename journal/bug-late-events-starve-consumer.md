@@ -18,3 +18,6 @@ Letting the run publish needs an exception in the lineage check, which keeps tai
 Instead, the consumer's realm now reserves the inputs of a repeated run with a message every 10 s, which holds for 25 s. A want at the owner overrides it, so no realm waits for another's job.
 Tests: `TestConsumerInAnotherRealmFinishesUnderContinuousArrivals` and `TestConsumerInAnotherRealmDelaysNoRebuildForAWantOrDuringACut`.
 It costs one message per 10 s and owner during such a run. An earlier release skips the message. A new leader of the owner can cancel the run once more, and so can each such want.
+
+**A consumer in a third realm.** An independent model tester showed that the reservation covered one hop: with site-01, headquarters and site-02 in a row, every run still ended `tainted`.
+A realm now passes a reservation on to the owners of that instance's ancestors (`TestConsumerInAThirdRealmFinishesUnderContinuousArrivals`). A reservation then outlasts its run by up to 25 s per hop.

@@ -64,3 +64,23 @@ func TestConsumerInAnotherRealmDelaysNoRebuildForAWantOrDuringACut(t *testing.T)
 		site.requireRunCount("site/rollup/1", 4)
 	})
 }
+
+func TestConsumerInAThirdRealmFinishesUnderContinuousArrivals(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, consumer := startRealm(t, "hq"), startRealm(t, "consumer")
+		linkRealmsWithoutContactInCuts(hq, site)
+		linkRealmsWithoutContactInCuts(hq, consumer)
+		site.applyJobs(hourlyRollupJob)
+		hq.applyJobs(newJob("model", "@site/rollup/1"))
+		consumer.applyJobs(newJob("forecast", "@hq/model"))
+		consumer.setJobDuration(6 * time.Minute)
+		for _, realm := range []*testRealm{site, hq, consumer} {
+			realm.startWorker("w", 1)
+		}
+		id := consumer.createWant("consumer/forecast")
+		site.appendReadingsFor(12 * time.Minute)
+		require.Equal(t, api.WantSatisfied, consumer.getWant(id).State)
+		advanceTime(10 * time.Minute)
+		require.Equal(t, api.PartitionBuilt, site.getPartition("site/rollup/1").State, "the reservation has ended")
+	})
+}

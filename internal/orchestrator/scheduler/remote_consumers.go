@@ -13,7 +13,7 @@ import (
 
 // Continuous arrivals in one realm would cancel every run of a long consumer in another. While a run repeats one that a taint has canceled,
 // its realm therefore keeps reserving the inputs in other realms. Their owner delays a rebuild for that, unless a want awaits it.
-// A reservation is only in memory and ends by itself, so a cut delays a rebuild by at most reservationDuration.
+// A reservation is only in memory and ends by itself, so a cut delays a rebuild by at most reservationDuration per realm on the path.
 
 const (
 	reservationInterval = 10 * time.Second
@@ -24,7 +24,14 @@ const (
 
 var reservationKey = model.Key{Kind: model.KindScheduler, Name: "reservations"}
 
-// reserveRemoteInputs sends one message to each realm in contact that has an ancestor of a repeated run.
+// reservation is another realm's request for the instance of the run runID. It ends at the monotonic time end.
+type reservation struct {
+	runID string
+	end   time.Duration
+}
+
+// reserveRemoteInputs sends one message to each realm in contact that has an ancestor of a repeated run or of a reserved instance.
+// The recorded inputs have no cycle, so reservations cannot renew each other.
 func (s *Scheduler) reserveRemoteInputs() error {
 	if !s.state.HasRemoteInputs || s.topology.FormatVersion < format.V2 || s.environment.Monotonic < s.nextReservation {
 		return nil
@@ -35,6 +42,9 @@ func (s *Scheduler) reserveRemoteInputs() error {
 		if s.state.Targets[run.Partition].HasTaintedRun {
 			inputs = append(inputs, run.ListInputInstances()...)
 		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.remoteReservations)) {
+		inputs = append(inputs, api.Instance{Partition: name, RunID: s.remoteReservations[name].runID})
 	}
 	search := ancestorSearch{reader: s.environment.Reader, realm: s.state.Realm}
 	ancestors, err := search.findRemoteAncestors(inputs...)
@@ -56,7 +66,7 @@ func (s *Scheduler) importReservation(event api.Event, origin string, instances 
 	for _, instance := range instances {
 		_, isRenewal := s.remoteReservations[instance.Partition]
 		if partition.Realm(instance.Partition) == s.state.Realm && (isRenewal || len(s.remoteReservations) < maxRemoteReservations) {
-			s.remoteReservations[instance.Partition] = s.environment.Monotonic + reservationDuration
+			s.remoteReservations[instance.Partition] = reservation{runID: instance.RunID, end: s.environment.Monotonic + reservationDuration}
 		}
 	}
 }
@@ -69,5 +79,5 @@ func (s *Scheduler) reserveInputsOfRemoteConsumers() error {
 }
 
 func (s *Scheduler) expireRemoteReservations() {
-	maps.DeleteFunc(s.remoteReservations, func(_ string, end time.Duration) bool { return end <= s.environment.Monotonic })
+	maps.DeleteFunc(s.remoteReservations, func(_ string, reserved reservation) bool { return reserved.end <= s.environment.Monotonic })
 }

@@ -121,8 +121,8 @@ type Scheduler struct {
 	lastRenewalCheck time.Duration
 	// backlogs is keyed by origin. It outlives an epoch, because it cannot be derived from the State.
 	backlogs map[string]*backlog
-	// remoteReservations has, by local partition, the monotonic time at which its reservation ends. nextReservation is that of this realm's next ones.
-	remoteReservations map[string]time.Duration
+	// remoteReservations is keyed by local partition. nextReservation is the monotonic time of this realm's next ones.
+	remoteReservations map[string]reservation
 	nextReservation    time.Duration
 	// unreported has the partitions whose hidden ancestors may not have been sent, and reporting those that the last round has examined.
 	// reportedRuns has the run IDs of the inputs for which they have been sent.
@@ -206,7 +206,7 @@ type retry struct {
 func New(config Config, state *model.State) *Scheduler {
 	s := &Scheduler{config: config.WithDefaults(), state: state, retries: make(map[model.Key]retry), decided: make(map[model.Key]bool)}
 	s.rebuildTimers, s.backlogs = make(map[string]*rebuildTimer), make(map[string]*backlog)
-	s.remoteReservations = make(map[string]time.Duration)
+	s.remoteReservations = make(map[string]reservation)
 	s.reportedRuns, _ = simplelru.NewLRU[string, struct{}](maxReportedRuns, nil) // Only a size below 1 is an error.
 	for _, run := range model.SortByCreation(state.Runs) {
 		s.queueAncestorReport(run.Partition)
