@@ -291,3 +291,23 @@ func (s *prefixCountingStore) ReadStream(ctx context.Context, request api.ReadSt
 	}
 	return s.Store.ReadStream(ctx, request)
 }
+
+func TestReasonOfARebuildForALateEventNamesNoStreamOrPartition(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(hourlyRollupJob, newJob("forecast", "rollup/1"))
+		site.startWorker("w", 1)
+		site.build("site/forecast")
+		site.appendReading("sensor/1/secret", "{}")
+		site.build("site/forecast")
+		site.requireRunCount("site/forecast", 2)
+		// A filtered mirror gets the records of an exported partition and the reason of its invalidation unchanged.
+		for _, taint := range call(t, site.ListTaints, api.BuildListRequest{}).Taints {
+			require.NotContains(t, taint.Reason, "site/")
+		}
+		for _, stream := range []string{model.PartitionStream("site/forecast"), model.InvalidationStream("site")} {
+			for _, stored := range call(t, site.store.ReadStream, api.ReadStreamRequest{Stream: stream}).Events {
+				require.NotContains(t, string(stored.Data), "secret")
+			}
+		}
+	})
+}

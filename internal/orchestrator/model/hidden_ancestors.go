@@ -12,11 +12,17 @@ import (
 // TypeAncestorsImported has a HiddenAncestors. It needs format version 2, whose earlier releases skip it and its message.
 const TypeAncestorsImported = "AncestorsImported"
 
-// Prefixes of the reasons of the scheduler's taints that replace an instance which is outdated or lost, but not wrong.
-// They must not change: the reason is all that a cascade in another realm learns of its cause, also from a filtered mirror.
+// Reasons of the scheduler's taints that replace an instance which is outdated or lost, but not wrong.
+// A reason reaches filtered mirrors, so it names no stream or partition.
 const (
-	StaleReasonPrefix = "stale partitions, such as "
-	LostReasonPrefix  = "the output is lost, and "
+	StaleReason = staleReasonPrefix + " are rebuilt; their streams below build/stale/ have the cause"
+	LostReason  = lostReasonPrefix + "a consumer needs it"
+)
+
+// These prefixes must not change: the reason is all that a cascade in another realm learns of its cause.
+const (
+	staleReasonPrefix = "stale partitions"
+	lostReasonPrefix  = "the output is lost, and "
 )
 
 // taintMessagePrefix precedes the ID of the taint in the Message of a PartitionTainted event.
@@ -85,7 +91,7 @@ func FormatTaintMessage(id, reason string) string {
 func isReplacementMessage(message string) bool {
 	id, reason, _ := strings.Cut(strings.TrimPrefix(message, taintMessagePrefix), ": ")
 	taint := Taint{Header: Header{ID: id}}
-	return !taint.IsFromClient() && (strings.HasPrefix(reason, StaleReasonPrefix) || strings.HasPrefix(reason, LostReasonPrefix))
+	return !taint.IsFromClient() && (strings.HasPrefix(reason, staleReasonPrefix) || strings.HasPrefix(reason, lostReasonPrefix))
 }
 
 // findReplacement returns the record of the first taint of instance, if it has one and no taint since has declared its partition wrong.

@@ -24,7 +24,7 @@ func (s *Scheduler) taintLostInputs(name string, target *model.Target, inputs []
 	s.timers.put(name, s.environment.RealmTime)
 	if !s.decided[lostOutputKey] && !s.isDelayed(lostOutputKey) {
 		s.addDecision(lostOutputKey).CreateTaint(model.GeneratedIDPrefix+"lost:"+s.generateID(), model.TaintCreated{
-			Partition: s.state.Realm + "/" + formatList(paths), Reason: model.FormatMessage("%s%s needs it", model.LostReasonPrefix, name),
+			Partition: s.state.Realm + "/" + formatList(paths), Reason: model.LostReason,
 		})
 	}
 	return true

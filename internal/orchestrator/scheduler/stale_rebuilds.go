@@ -141,7 +141,7 @@ func (s *Scheduler) rebuildStaleInstances() error {
 		return nil
 	}
 	slices.Sort(due)
-	decision, reason := s.newDecision(staleRebuildKey), ""
+	decision := s.newDecision(staleRebuildKey)
 	for _, name := range due[:min(len(due), maxRebuildsPerTaint)] {
 		needsTaint, err := s.handleStaleInstance(decision.Batch, name)
 		if err != nil {
@@ -149,11 +149,10 @@ func (s *Scheduler) rebuildStaleInstances() error {
 		}
 		if needsTaint {
 			paths = append(paths, strings.TrimPrefix(name, s.state.Realm+"/"))
-			reason = model.FormatMessage("%s%s: %s", model.StaleReasonPrefix, name, s.state.Stale[name].Reason)
 		}
 	}
 	if len(paths) > 0 {
-		decision.CreateTaint(model.GeneratedIDPrefix+"stale:"+s.generateID(), model.TaintCreated{Partition: s.state.Realm + "/" + formatList(paths), Reason: reason})
+		decision.CreateTaint(model.GeneratedIDPrefix+"stale:"+s.generateID(), model.TaintCreated{Partition: s.state.Realm + "/" + formatList(paths), Reason: model.StaleReason})
 	}
 	s.hasDueRebuilds = s.addUnlessEmpty(decision)
 	return nil
