@@ -70,17 +70,19 @@ func TestConsumerInAThirdRealmFinishesUnderContinuousArrivals(t *testing.T) {
 		hq, consumer := startRealm(t, "hq"), startRealm(t, "consumer")
 		linkRealmsWithoutContactInCuts(hq, site)
 		linkRealmsWithoutContactInCuts(hq, consumer)
-		site.applyJobs(hourlyRollupJob)
+		rollup := hourlyRollupJob
+		rollup.RebuildDelay = api.Duration(5 * time.Second)
+		site.applyJobs(rollup)
 		hq.applyJobs(newJob("model", "@site/rollup/1"))
 		consumer.applyJobs(newJob("forecast", "@hq/model"))
-		consumer.setJobDuration(6 * time.Minute)
+		consumer.setJobDuration(40 * time.Second)
 		for _, realm := range []*testRealm{site, hq, consumer} {
 			realm.startWorker("w", 1)
 		}
 		id := consumer.createWant("consumer/forecast")
-		site.appendReadingsFor(12 * time.Minute)
+		site.appendReadingsFor(2 * time.Minute)
 		require.Equal(t, api.WantSatisfied, consumer.getWant(id).State)
-		advanceTime(10 * time.Minute)
+		advanceTime(2 * time.Minute)
 		require.Equal(t, api.PartitionBuilt, site.getPartition("site/rollup/1").State, "the reservation has ended")
 	})
 }
