@@ -73,9 +73,13 @@ That version caused a regression, which a tester found: two logs with five diffe
 The lines before the anchor had not been compared, and cannot be, because an import does not record which one it continues. The search now counts the files that have reached that index and those that have passed it.
 If another file was waiting there, or the import is not longer, the lines are stored. `--overlap extend` overrides a refusal that remains, and keeps the earlier parts.
 
+The tester also showed that a probe of an archived import gets `event_id_expired`, so the copy was stored again. Counting that as equal would refuse every log with an equal first line.
+The lines are now compared with the events that the search has read, and only the others are probed. An archived import with several streams is still not recognized.
+
 The tests in `internal/cli/importer/shorter_copy_test.go` failed before, apart from those of other files. `TestGrownFileWhoseNewLinesEqualThoseOfAnotherIsStored` failed with the first version.
 
 Cost, by reading: one read of 100 events for a file that has grown, if its stream has no other writers. The first import of a file reads up to 100,000 events or 32 MiB.
+With an unreachable archive, that tester measured 15 s of retries before such an import.
 A new log that so far equals the start of an earlier one is refused until it differs.
 
 ## Still open

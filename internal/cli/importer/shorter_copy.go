@@ -30,8 +30,9 @@ func (s *source) checkShorterCopy(ctx context.Context, store Appender) error {
 	if s.options.Overlap != OverlapSkip || !s.hasNewAnchor || !s.hasReadableAnchorVersion() || *s.anchorVersion == api.NoStream {
 		return nil
 	}
-	for _, candidate := range s.listCandidates(ctx, store) {
-		if err := s.compareWithImport(ctx, store, candidate); err != nil {
+	contentHashes := map[string]uint64{}
+	for _, candidate := range s.listCandidates(ctx, store, contentHashes) {
+		if err := s.compareWithImport(ctx, store, candidate, contentHashes); err != nil {
 			return err
 		}
 	}
@@ -49,7 +50,8 @@ type candidateImport struct {
 }
 
 // listCandidates returns the candidates in the stream of the new anchor, newest first.
-func (s *source) listCandidates(ctx context.Context, store Appender) (candidates []candidateImport) {
+// It adds the hashContent of the events that it reads to contentHashes, by derived ID.
+func (s *source) listCandidates(ctx context.Context, store Appender, contentHashes map[string]uint64) (candidates []candidateImport) {
 	anchorIndex, lastIndex := s.newAnchor.eventIndex, s.parts[len(s.parts)-1].eventIndex
 	ownPrefixes, longerPrefixes, oldestPrefix, hasSeenOwnPart := map[string]bool{}, map[string]bool{}, "", false
 	for _, part := range s.parts {
@@ -60,6 +62,10 @@ func (s *source) listCandidates(ctx context.Context, store Appender) (candidates
 		eventIndex, err := strconv.Atoi(stored.ID[len(idPrefix):])
 		if err != nil || !strings.HasPrefix(idPrefix, derivedIDPrefix) {
 			continue
+		}
+		contentHash := hashContent(stored.Type, stored.Data, stored.Metadata)
+		if !hasSeenOwnPart {
+			contentHashes[strings.Clone(stored.ID)] = contentHash
 		}
 		// A longer import stores its anchor after all lines that the earlier parts have in that stream.
 		hasSeenOwnPart, oldestPrefix = hasSeenOwnPart || ownPrefixes[idPrefix], idPrefix
@@ -72,8 +78,7 @@ func (s *source) listCandidates(ctx context.Context, store Appender) (candidates
 			}
 		}
 		candidates = slices.DeleteFunc(candidates, func(candidate candidateImport) bool { return candidate.continuedCount < 0 })
-		if eventIndex == anchorIndex && !hasSeenOwnPart && len(candidates) < maxSearchCandidates &&
-			hashContent(stored.Type, stored.Data, stored.Metadata) == s.newAnchor.contentHash {
+		if eventIndex == anchorIndex && !hasSeenOwnPart && len(candidates) < maxSearchCandidates && contentHash == s.newAnchor.contentHash {
 			// From index 0 on, an import with equal lines has another digest only if it is longer.
 			candidates = append(candidates, candidateImport{idPrefix: idPrefix, isLonger: anchorIndex == 0 || longerPrefixes[idPrefix]})
 		}
@@ -128,7 +133,7 @@ func hashContent(eventType string, data, metadata []byte) uint64 {
 var errOtherFile = errors.New("the import has other lines than the file")
 
 // compareWithImport returns a refusal if the lines from the new anchor on are stored under the IDs of candidate, as far as that import has proceeded.
-func (s *source) compareWithImport(ctx context.Context, store Appender, candidate candidateImport) error {
+func (s *source) compareWithImport(ctx context.Context, store Appender, candidate candidateImport, contentHashes map[string]uint64) error {
 	override := OverlapAppend
 	if len(s.parts) > 1 {
 		override = OverlapExtend
@@ -142,7 +147,16 @@ func (s *source) compareWithImport(ctx context.Context, store Appender, candidat
 			return ctx.Err()
 		}
 		batchCount++
-		for _, records := range groupRecords(batch, extractRealm) {
+		// A probe cannot compare the content of an event that retention has deleted.
+		var unread []record
+		for _, line := range batch {
+			if contentHash, isRead := contentHashes[line.event.ID]; !isRead || line.stream != s.newAnchor.stream {
+				unread = append(unread, line)
+			} else if contentHash != hashContent(line.event.Type, line.event.Data, line.event.Metadata) {
+				return errOtherFile
+			}
+		}
+		for _, records := range groupRecords(unread, extractRealm) {
 			switch code, err := probeContent(ctx, store, records); {
 			case err != nil:
 				return err

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -119,6 +120,27 @@ func TestOlderCopyIsRefusedAfterAnotherFileWithImportsOfEqualLengths(t *testing.
 	summary, err := Import(t.Context(), f.store, strings.NewReader(formatNumbers(0, 15)), options)
 	require.NoError(t, err)
 	require.Equal(t, Summary{AppendedCount: 5, DuplicateCount: 10, TotalCount: 15}, summary)
+}
+
+// archivedStore answers a stored ID as if retention had deleted its event, which is still readable.
+type archivedStore struct{ *buildtest.Store }
+
+func (s archivedStore) Append(ctx context.Context, appends ...api.StreamAppend) ([]api.AppendResult, error) {
+	results, err := s.Store.Append(ctx, appends...)
+	if api.CodeOf(err) == api.CodeEventIDConflict || err == nil && results[0].Duplicate {
+		return nil, api.Errorf(api.CodeEventIDExpired, "retention has deleted the events")
+	}
+	return results, err
+}
+
+func TestOlderCopyIsComparedWithTheContentOfAnArchivedImport(t *testing.T) {
+	f := newLogFixture(t)
+	f.requireImports(formatNumbers(0, 200))
+	_, err := Import(t.Context(), archivedStore{f.store}, strings.NewReader(formatNumbers(0, 150)), logOptions)
+	require.ErrorContains(t, err, "older copy")
+	_, err = Import(t.Context(), archivedStore{f.store}, strings.NewReader("0\n7\n"), logOptions)
+	require.NoError(t, err)
+	require.Equal(t, formatNumbers(0, 200)+"0\n7\n", f.readStream())
 }
 
 func TestKnownIssueOlderCopyWithoutAReadGrantStoresNoLineTwice(t *testing.T) {
