@@ -56,6 +56,7 @@ Telling a member later is safe only if the new events in that range arrive again
 Deriving the value from the resolved forks needs no state, but would stop every group at each fork, whether or not it has processed a lost event.
 
 Earlier members ignore the new fields and drop them from their snapshots, so with one of them in the group a loss can still go unreported. So can one that precedes a deletion of the group or a restore of its realm.
+`TestKnownIssueStoppedMemberLearnsALossThatPrecedesADeletionOfItsGroup` shows one of these.
 
 Cost: a program that always passes one history must pass the new one after such a reset. A reset to the start or the end reads once for each distinct token.
 

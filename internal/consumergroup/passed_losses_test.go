@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
@@ -104,4 +105,15 @@ func TestResetRepeatsTheNewEventsOfALostRangeInEveryShard(t *testing.T) {
 		token := decodeToken(item.Token)
 		require.EqualValues(t, 5, token.FindPoint("site").Position, "both histories have the founding event and 4 more")
 	}
+}
+
+func TestKnownIssueStoppedMemberLearnsALossThatPrecedesADeletionOfItsGroup(t *testing.T) {
+	runForEachShardKey(t, func(t *testing.T, f *fixture) {
+		stopped, _, err := JoinPoller(t.Context(), f.hq, groupName, "", f.options.GroupSettings, 0)
+		require.NoError(t, err)
+		f.passLosses(map[string]api.Position{"site-1": 5})
+		require.NoError(t, Delete(t.Context(), f.hq, groupName))
+		_, _, err = JoinPoller(t.Context(), f.hq, groupName, "", f.options.GroupSettings, stopped.History())
+		knownissue.ExpectFailure(t, api.CodeOf(err) == api.CodeFailedPrecondition, "a deletion removes the passed losses with the state of the group")
+	})
 }
