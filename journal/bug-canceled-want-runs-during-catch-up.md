@@ -36,3 +36,6 @@ An independent model tester showed that a restart of all nodes still ran the wan
 `TestWantThatWasCanceledDuringACutGetsNoRunDuringTheCatchUp`, `TestWantThatAwaitsItsBacklogDelaysNoLaterTaint` and `TestCanceledWantGetsNoRunBehindPagesOfInvalidations`.
 
 **Cost.** Wants wait for a catch-up, and until the next heal if that is interrupted. A want from a cut starts 3 s later. After a stall, it also waits for what the origin has appended in those 3 s. The wait ends if the origin is retired.
+
+**A regression of the recorded bound**, found by an independent model tester: a new leader restored a bound that was long reached, and removed it only after reading the requester's mirror. An outage of the archive so stopped a running backfill.
+If that read has never succeeded after 10 s, the leader now removes the bounds that the mirror has passed (`TestWantWhoseBacklogHasArrivedRunsWhileANewLeaderCannotReadItsMirror`). A cancel that was not imported before that outage then comes too late.

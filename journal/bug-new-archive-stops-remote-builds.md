@@ -24,3 +24,6 @@ The lost job catalog of a trusted realm also stops them, until it applies a job.
 - An applied taint turned back to `pending`, and an open backfill never ended, because a lost first event counted as not delivered. The owner's last event now decides.
   Without one, a taint that the realm has seen end is `unavailable`, and lists omit it. Test: `TestRequestInTheLostPrefixOfAMirrorIsNotShownAsUndelivered`.
   Still open: a backfill whose events are all lost shows as `pending`, because its requester records no end.
+
+**Open.** An optional input whose record is lost counts as missing, so a consumer is built without it and names it in `omitted_inputs` (`TestKnownIssueOptionalInputInTheLostPrefixOfAMirrorIsNotOmitted`).
+No fix was attempted. Until the owner answers, a lost record looks like one that never existed, and waiting for that answer would stop such consumers during a cut.

@@ -10,3 +10,6 @@ It does not depend on the stale mark, which can follow the failure.
 **Test.** `TestWantDoesNotFailByARunThatPrecedesItsSourceEvent`.
 
 **Cost.** Such a want repeats the attempts even if no event has arrived. A want for a consumer still fails with its input, and is requested again once that is rebuilt.
+
+An independent model tester showed the same for a consumer of such a job. In a realm with sources, a later want now outlasts the last attempt of any job with inputs (`TestWantOfAConsumerDoesNotFailByARunThatPrecedesItsSourceEvent`).
+By reading, a want that only waits for such a partition as its input still fails with it.

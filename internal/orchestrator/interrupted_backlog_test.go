@@ -187,3 +187,32 @@ func TestRecordedBacklogEndsWithARestoreOfItsOrigin(t *testing.T) {
 		hq.awaitWant(id, api.WantSatisfied)
 	})
 }
+
+func TestWantWhoseBacklogHasArrivedRunsWhileANewLeaderCannotReadItsMirror(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		requester, prefix := startRealm(t, "site-0"), buildtest.NewStore(t, "site-0", time.Now)
+		site.store.AddMirror("site-0", true)
+		requester.store.AddMirror("site", true)
+		site.applyJobs(newJob("a"))
+		requester.createWant("site/a")
+		prefix.Restore(t, requester.store.CreateBackup())
+		requester.appendReading("backlog", "{}")
+		site.store.RecordContact(requester.store)
+		site.store.UpdateMirror(t, prefix)
+		advanceTime(time.Second)
+		site.store.UpdateMirror(t, requester.store)
+		site.store.RecordContact(requester.store)
+		advanceTime(time.Second)
+		store := &stalledArchiveStore{Store: site.store}
+		store.isStalled.Store(true)
+		site.settings.Store = store
+		site.restartNode()
+		site.startWorker("w", 1)
+		advanceTime(5 * time.Second)
+		require.Empty(t, site.readRuns(), "a short failure of the import must not run a want that may be canceled")
+		advanceTime(time.Minute)
+		site.requireRunCount("site/a", 1)
+		store.isStalled.Store(false)
+		advanceTime(time.Minute)
+	})
+}

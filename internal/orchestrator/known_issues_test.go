@@ -106,3 +106,19 @@ func TestKnownIssueCanceledWantGetsNoRunAfterAStallACutAndAChangeOfLeader(t *tes
 		knownissue.ExpectFailure(t, len(site.readRuns()) == 0, "the log has only the end that was known at the import")
 	})
 }
+
+func TestKnownIssueOptionalInputInTheLostPrefixOfAMirrorIsNotOmitted(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		report := newJob("report")
+		report.OptionalInputs, report.OptionalAfter = []string{"@site/weather"}, api.Duration(5*time.Second)
+		site.applyJobs(newJob("weather"))
+		hq.applyJobs(report)
+		hq.build("site/weather")
+		hq.settings.Store = lostPrefixStore{hq.store, call(t, site.store.ReadEvents, api.ReadEventsRequest{Realm: "site", Backward: true, Limit: 1}).Events[0].Position, ""}
+		hq.restartNode()
+		id := hq.createWant("hq/report")
+		advanceTime(time.Minute)
+		isOmitted := hq.getWant(id).State == api.WantSatisfied && len(hq.getPartition("hq/report").Inputs) == 0
+		knownissue.ExpectFailure(t, !isOmitted, "an input whose record is lost counts as missing, so optional_after omits it")
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
 func TestSourceThatNamesNoPartitionStopsNoSearchForLateEvents(t *testing.T) {
@@ -54,4 +55,27 @@ func TestLateEventIsFoundIfAValueContainsTheSeparatorOfItsSegment(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestWantOfAConsumerDoesNotFailByARunThatPrecedesItsSourceEvent(t *testing.T) {
+	runInVirtualTime(t, func(_ *testing.T, site *testRealm) {
+		forecast := newJob("forecast", "rollup/1")
+		forecast.MaxAttempts = 1
+		site.applyJobs(hourlyRollupJob, forecast)
+		site.startWorker("w", 1)
+		outdated := site.build("site/rollup/1")
+		site.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+			if len(run.Inputs) > 0 && run.Inputs[0].RunID == outdated.RunID {
+				return 10 * time.Second, model.NewRunFailure(model.ReasonExitStatus, "the reading is wrong")
+			}
+			return time.Second, success
+		})
+		earlierID := site.createWant("site/forecast")
+		advanceTime(5 * time.Second)
+		site.appendReading("sensor/1/corrected", "{}")
+		laterID := site.createWant("site/forecast")
+		site.awaitWant(earlierID, api.WantFailed)
+		site.awaitWant(laterID, api.WantSatisfied)
+		site.requireIdle()
+	})
 }

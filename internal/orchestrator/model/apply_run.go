@@ -146,7 +146,7 @@ func (s *State) retryOrFail(target *Target, run *Run, outcome RunOutcome, endedA
 	failure := WantOutcome{State: api.WantFailed, RunID: run.ID, Message: message}
 	// A want must reflect the source events that precede it. One that follows the start of run therefore gets attempts of its own.
 	index := slices.IndexFunc(target.Wants, func(want *Want) bool { return want.Position > run.Position && want.NeedsCurrentInstance() })
-	if index >= 0 && len(run.Job.Sources) > 0 {
+	if index >= 0 && (len(run.Job.Sources) > 0 || len(run.Inputs) > 0 && s.NeedsStaleCheck(target)) {
 		laterWants := slices.Clone(target.Wants[index:])
 		target.Wants = target.Wants[:index]
 		s.decideTarget(run.Partition, failure)

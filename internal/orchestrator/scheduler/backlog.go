@@ -16,6 +16,8 @@ const (
 	// of its end can follow the message, because it has another connection. maxReportDelay is the wait for that report.
 	minStallAge    = 2 * time.Second
 	maxReportDelay = 3 * time.Second
+	// firstImportTimeout is how long a new scheduler tries to read an origin's messages before it starts the wants whose backlog has arrived.
+	firstImportTimeout = 10 * time.Second
 )
 
 // backlog keeps a want of another realm from starting a run while its cancel or expiry, which that realm has appended, is on the way.
@@ -31,6 +33,8 @@ type backlog struct {
 
 	// createdAt is the realm time of the first poll. A node that has restarted has the time of an earlier contact, but not the end that it reported.
 	createdAt time.Time
+	// isUpdated is true once updateBacklog has been called.
+	isUpdated bool
 	// linkSerial is that of the last poll. followsCut is true from a change of the link, or a long time without contact, until the backlog is imported.
 	// A new link starts with a current report; one that survives a stall does not.
 	linkSerial uint64
@@ -121,9 +125,23 @@ func (s *Scheduler) releaseDelayedWants(current *backlog) {
 	}
 }
 
+// removeArrivedBounds is called after an import from origin has failed, as during an outage of the archive. The log does not say
+// which bounds an earlier scheduler had reached, so those that the mirror has passed would otherwise last for the whole outage.
+func (s *Scheduler) removeArrivedBounds(origin string) {
+	current := s.backlogs[origin]
+	if current.isUpdated || s.environment.RealmTime.Sub(current.createdAt).Abs() < firstImportTimeout {
+		return
+	}
+	for len(current.bounds) > 0 && s.topology.Statuses[origin].Position >= current.bounds[0].sourcePosition {
+		current.bounds = current.bounds[1:]
+		s.releaseDelayedWants(current)
+	}
+}
+
 // updateBacklog is called at each poll with the next unimported messages of origin.
 func (s *Scheduler) updateBacklog(origin string, messages api.StreamPage) {
 	mirror, current := s.topology.Statuses[origin], s.backlogs[origin]
+	current.isUpdated = true
 	// The log of the origin is shorter after its restore.
 	if mirror.SourcePosition < current.sampled.end {
 		current.sampled.end, current.lastGrowth = mirror.SourcePosition, contactSample{}

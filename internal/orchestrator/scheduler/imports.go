@@ -32,7 +32,7 @@ func (s *Scheduler) planImports() (changesJobs bool) {
 			continue // A later poll imports it. Waiting would delay leases and local wants.
 		}
 		key := model.Key{Kind: model.KindOutbox, Name: origin}
-		decisionCount, _ := s.attemptStep(key, func() error {
+		decisionCount, succeeded := s.attemptStep(key, func() error {
 			if hasEnded, err := s.auditHistory(key, origin); !hasEnded || err != nil {
 				return err
 			}
@@ -40,6 +40,9 @@ func (s *Scheduler) planImports() (changesJobs bool) {
 			changesJobs = changesJobs || importsJobs
 			return cmp.Or(err, s.recordAppliedTaints(key, origin, outgoingTaints[origin]), s.failUndeliverableWants(key, origin))
 		})
+		if !succeeded {
+			s.removeArrivedBounds(origin)
+		}
 		if decisionCount > 0 {
 			s.nextPoll = 0
 		}
