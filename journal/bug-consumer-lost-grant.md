@@ -37,6 +37,8 @@ Omitting that event was rejected, because a program that moves to a wider user o
 
 `TestMemberWithWiderGrantsReceivesOnlyTheStreamsOfItsGroup` in `test/security` failed before. A group that an earlier member has created, or has written a snapshot of, has no users and behaves as before.
 
+A tester then showed a regression: an HTTP member that repeated its refused poll renewed its lease, and kept its shards. That poll now removes the member.
+
 Cost: an administrator cannot drain the group of a limited user unless the filter excludes the other streams.
 
 ## Still open: a new grant that only some users of a group have

@@ -93,6 +93,9 @@ func (p Poller) Poll(ctx context.Context, receipt Receipt, limit int, maxWait ti
 		var page api.EventPage
 		page, err = p.readShards(ctx, g, limit, deadline)
 		switch {
+		case api.CodeOf(err) == api.CodePermissionDenied && g.findStreamLimit(&start) != nil:
+			// A repeated poll would renew the lease, so no other member would get these shards.
+			_ = p.submitReport(ctx, g, report{isLeaving: true})
 		case err != nil || !g.state.continuesShards(&start, p.MemberID):
 		case len(page.Events) == 0:
 			return nil, "", nil

@@ -177,7 +177,7 @@ func TestMemberWithWiderGrantsReceivesOnlyTheStreamsOfItsGroup(t *testing.T) {
 	poller, _, err := consumergroup.JoinPoller(t.Context(), f.connectClient(wider, "hq"), "stock", "", api.GroupSettings{}, 0)
 	require.NoError(t, err)
 	requireDenied(t, f.callHTTP(wider, "hq", "POST /v1/groups/stock/members/"+poller.MemberID+"/poll", nil))
-	require.NoError(t, poller.Leave(t.Context(), ""))
+	require.Equal(t, api.CodeNotFound, api.CodeOf(poller.Renew(t.Context(), "")), "the refused member must not keep its shards")
 	f.requireGroupStreams(first, "hq/stock/1", "hq/stock/1")
 
 	// A new grant of a user of the group extends it.
