@@ -71,7 +71,9 @@ Reporting them as stored was rejected: another file with equal lines would lose 
 
 That version caused a regression, which a tester found: two logs with five different lines and then an equal sixth. The second was refused for good, and the advised `--overlap append` would have stored its first five again.
 The lines before the anchor had not been compared, and cannot be, because an import does not record which one it continues. The search now counts the files that have reached that index and those that have passed it.
-If another file was waiting there, or the import is not longer, the lines are stored. `--overlap extend` overrides a refusal that remains, and keeps the earlier parts.
+If another file was waiting there, or the import is not longer, the lines are stored.
+Judging the length by one stream then missed the copy of a file with a stream per sensor, so the ID of the next line is probed in all streams of the file.
+`--overlap extend` overrides a refusal that remains, and keeps the earlier parts.
 
 The tester also showed that a probe of an archived import gets `event_id_expired`, so the copy was stored again. Counting that as equal would refuse every log with an equal first line.
 The lines are now compared with the events that the search has read, and only the others are probed. An archived import with several streams is still not recognized.

@@ -141,8 +141,11 @@ func (s *source) compareWithImport(ctx context.Context, store Appender, candidat
 	compared := *s
 	compared.parts = slices.Clone(s.parts)
 	compared.parts[len(s.parts)-1].idPrefix = candidate.idPrefix
-	batchCount := 0
+	batchCount, streams := 0, map[string]bool{}
 	err := compared.splitBatches(func(batch []record) error {
+		for _, line := range batch {
+			streams[line.stream] = true
+		}
 		if len(batch) == 0 || batch[0].lineNumber < s.newAnchor.lineNumber {
 			return ctx.Err()
 		}
@@ -171,6 +174,9 @@ func (s *source) compareWithImport(ctx context.Context, store Appender, candidat
 		}
 		return nil
 	})
+	if err == nil && !candidate.isLonger {
+		candidate.isLonger, err = probeStreamsForID(ctx, store, streams, candidate.idPrefix+strconv.Itoa(s.parts[len(s.parts)-1].eventIndex+1))
+	}
 	switch {
 	case err == nil && candidate.isLonger:
 		return api.Errorf(api.CodeFailedPrecondition, "the lines from %d on equal those of a longer file that was imported earlier, and lack IDs; "+
@@ -179,6 +185,25 @@ func (s *source) compareWithImport(ctx context.Context, store Appender, candidat
 		return s.rewindInput()
 	}
 	return err
+}
+
+// probeStreamsForID reports whether one of streams has a local event with id.
+func probeStreamsForID(ctx context.Context, store Appender, streams map[string]bool, id string) (isStored bool, _ error) {
+	var records []record
+	for stream := range streams {
+		records = append(records, record{stream: stream, event: api.NewEvent{ID: id, Type: probeEventType}})
+	}
+	for _, group := range groupRecords(records, extractRealm) {
+		for chunk := range slices.Chunk(group, maxBatchEvents) {
+			switch err := sendProbe(ctx, store, chunk); {
+			case api.CodeOf(err) == api.CodeEventIDConflict:
+				return true, nil
+			case err != nil && !slices.Contains(probeCodes, api.CodeOf(err)):
+				return false, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // probeContent is probeIDs for whole records of one realm. It returns the code of the first that is not stored with equal content, if any.

@@ -122,6 +122,19 @@ func TestOlderCopyIsRefusedAfterAnotherFileWithImportsOfEqualLengths(t *testing.
 	require.Equal(t, Summary{AppendedCount: 5, DuplicateCount: 10, TotalCount: 15}, summary)
 }
 
+func TestOlderCopyIsRefusedIfTheFurtherLinesAreInOtherStreams(t *testing.T) {
+	f := newLogFixture(t)
+	options := Options{Stream: "hq/sensor/", Type: "T", Format: FormatCSV, Fields: Fields{Stream: "sensor"}, ExpectedVersion: api.AnyVersion, Overlap: OverlapSkip}
+	importRows := func(rowCount int) error {
+		text := "sensor\n" + strings.Repeat(formatNumbers(0, 10), rowCount/10) + formatNumbers(0, rowCount%10)
+		_, err := Import(t.Context(), f.store, strings.NewReader(text), options)
+		return err
+	}
+	require.NoError(t, importRows(10))
+	require.NoError(t, importRows(20))
+	require.ErrorContains(t, importRows(15), "older copy")
+}
+
 // archivedStore answers a stored ID as if retention had deleted its event, which is still readable.
 type archivedStore struct{ *buildtest.Store }
 
