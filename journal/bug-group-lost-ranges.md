@@ -63,3 +63,8 @@ Cost: a program that always passes one history must pass the new one after such 
 ## A group that was deleted after a restore
 
 The same tester showed that a join which creates the group again ignored its history. It is now checked like any other. `TestMemberThatCreatesADeletedGroupLearnsItsLostEvents` failed before.
+
+## A loss after a reset to the start
+
+A tester kept the results of a second site across `--to start`, and was not told when that site then lost events that the group had not read again. The reset removes the record of what was processed.
+The behavior is unchanged. The manual now says to discard all results before that reset, as the refusal that advises it already did.
