@@ -24,6 +24,9 @@ The lost job catalog of a trusted realm also stops them, until it applies a job.
 - An applied taint turned back to `pending`, and an open backfill never ended, because a lost first event counted as not delivered. The owner's last event now decides.
   Without one, a taint that the realm has seen end is `unavailable`, and lists omit it. Test: `TestRequestInTheLostPrefixOfAMirrorIsNotShownAsUndelivered`.
   Still open: a backfill whose events are all lost shows as `pending`, because its requester records no end.
+- One want of a filtered site for a partition in the lost events of headquarters blocked all later requests of that site: its grant started a backfill that could not end.
+  The planner now grants no stream whose first event is lost, and the scheduler refuses that want. It learns this from the planner's memory, because its own read could stall on the archive.
+  Test: `TestWantForAPartitionWithLostEventsIsRefusedAndDelaysNoOtherGrant`. A backfill that was granted before the loss was noticed still waits for the old objects.
 
 **Open.** An optional input whose record is lost counts as missing, so a consumer is built without it and names it in `omitted_inputs` (`TestKnownIssueOptionalInputInTheLostPrefixOfAMirrorIsNotOmitted`).
 No fix was attempted. Until the owner answers, a lost record looks like one that never existed, and waiting for that answer would stop such consumers during a cut.

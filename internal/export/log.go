@@ -38,6 +38,8 @@ type Log struct {
 	policy   atomic.Pointer[Policy]
 	catalog  atomic.Pointer[catalog]
 	coverage atomic.Pointer[Coverage]
+	// lostStreams has the streams that the planner of this node does not grant, because their first event was lost with an archive.
+	lostStreams sync.Map
 	// runsMutex guards runs, which all transfers of the log share.
 	runsMutex sync.Mutex
 	runs      map[string]run
@@ -131,6 +133,21 @@ func (l *Log) visitSurvivingEvents(prefix string, bounds eventlog.Range, visit f
 		return err
 	}
 	return l.visitPrefix(prefix, bounds, visit)
+}
+
+// updateLostStream reports whether the first event of stream up to position limit is lost, and records that in lostStreams.
+func (l *Log) updateLostStream(stream string, limit api.Position) (isLost bool) {
+	positions, err := l.events.FindStreamPositions(stream, eventlog.Range{First: 1, Last: limit}, 1)
+	if err == nil && len(positions) > 0 {
+		_, err = l.readEvent(positions[0], eventlog.Headers)
+	}
+	// After any other error the backfill waits for the archive.
+	if isLost = event.IsLost(err); isLost {
+		l.lostStreams.Store(stream, true)
+	} else {
+		l.lostStreams.Delete(stream)
+	}
+	return isLost
 }
 
 // skipLostEvents returns the first position in bounds from which a search for prefix needs no event that was lost with an archive.

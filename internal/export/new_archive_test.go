@@ -2,15 +2,18 @@ package export_test
 
 import (
 	"context"
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/log/archive"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
@@ -32,6 +35,25 @@ func (o *origin) uploadToArchive(ctx context.Context, reader *archive.Reader) {
 	o.Commit(command)
 }
 
+// deleteEventsAndRestart archives and deletes the whole log, and restarts hq with objects or with a new archive.
+func (o *origin) deleteEventsAndRestart(t *testing.T, config machine.Config, objects *objectstoretest.Memory, isArchiveLost bool) {
+	o.uploadToArchive(t.Context(), config.Archive)
+	require.NoError(t, o.RaiseFloor(o.View().Position()))
+	require.NoError(t, o.DeleteFiles())
+	manifest := o.SaveCheckpoint()
+	require.NoError(t, o.Close())
+
+	if isArchiveLost {
+		objects = new(objectstoretest.Memory)
+		require.NoError(t, objects.Create(t.Context(), "new-archive", nil))
+	}
+	config = newArchivingConfig(t, config.FS, objects)
+	o.Node = machinetest.Open(t, config)
+	require.NoError(t, o.Restore(manifest))
+	o.uploadToArchive(t.Context(), config.Archive)
+	o.electLeader("hq/prices/")
+}
+
 // transferToNewSite deletes only unexported events of hq, restarts it, and returns the result of a new site's last transfer.
 func transferToNewSite(t *testing.T, isArchiveLost bool) (err error) {
 	fs, objects := vfs.NewMemory(), new(objectstoretest.Memory)
@@ -40,21 +62,7 @@ func transferToNewSite(t *testing.T, isArchiveLost bool) (err error) {
 	hq.electLeader("hq/prices/")
 	hq.commitPlans()
 	hq.appendEvents("hq/private/", 3000)
-	hq.uploadToArchive(t.Context(), config.Archive)
-	require.NoError(t, hq.RaiseFloor(hq.View().Position()))
-	require.NoError(t, hq.DeleteFiles())
-	manifest := hq.SaveCheckpoint()
-	require.NoError(t, hq.Close())
-
-	if isArchiveLost {
-		objects = new(objectstoretest.Memory)
-		require.NoError(t, objects.Create(t.Context(), "new-archive", nil))
-	}
-	config = newArchivingConfig(t, fs, objects)
-	hq.Node = machinetest.Open(t, config)
-	require.NoError(t, hq.Restore(manifest))
-	hq.uploadToArchive(t.Context(), config.Archive)
-	hq.electLeader("hq/prices/")
+	hq.deleteEventsAndRestart(t, config, objects, isArchiveLost)
 	hq.commitAppends(hq.newAppend("hq/prices/today"))
 
 	site := hq.newReceiver(machine.Config{Realm: "site"}, "first")
@@ -73,4 +81,40 @@ func TestKnownIssueNewSiteGetsLaterExportsAfterANewArchive(t *testing.T) {
 		require.ErrorContains(t, err, "from the archive")
 	}
 	knownissue.ExpectFailure(t, err == nil, "a filtered transfer starts at position 1, which only the lost archive had")
+}
+
+func TestWantForAPartitionWithLostEventsIsRefusedAndDelaysNoOtherGrant(t *testing.T) {
+	for name, isArchiveLost := range map[string]bool{"kept archive": false, "new archive": true} {
+		t.Run(name, func(t *testing.T) {
+			objects := new(objectstoretest.Memory)
+			config := newArchivingConfig(t, vfs.NewMemory(), objects)
+			hq := newOrigin(t, config)
+			hq.electLeader("hq/prices/")
+			site := hq.newReceiver(siteConfig, "id")
+			hq.publishJob("site", "@hq/map/{area}")
+			hq.buildPartition("hq/map/old", "hq.0")
+			site.catchUp()
+			hq.appendEvents("hq/private/", 3000)
+			site.catchUp()
+			hq.deleteEventsAndRestart(t, config, objects, isArchiveLost)
+			site.exchange = nil
+
+			for _, name := range []string{"hq/map/old", "hq/map/new"} {
+				batch := model.NewBatch("site", name)
+				batch.CreateWant(path.Base(name), model.WantCreated{Partition: name})
+				site.Commit(machine.EncodeAppend(batch.Appends()))
+				hq.Mirror(site.Node, site.View().Position())
+				site.catchUp()
+			}
+			hq.buildPartition("hq/map/new", "hq.1")
+			site.catchUp()
+			site.requireExported("hq/build/partition/map/new")
+			require.Empty(t, hq.checkPartitions("site", "hq/map/new"))
+			if isArchiveLost {
+				require.Equal(t, api.CodePermissionDenied, hq.checkPartitions("site", "hq/map/old"))
+			} else {
+				site.requireExported("hq/build/output/hq.0")
+			}
+		})
+	}
 }

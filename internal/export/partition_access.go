@@ -65,6 +65,12 @@ func (c *Config) ArePartitionsExported(own Snapshot, realm string, names []strin
 				"realm %q does not export partition %q to realm %q; there, apply a job for realm %q with that input, or add a prefix of %q to the exports",
 				own.realm, name, realm, realm, stream)))
 		}
+		if _, isLost := own.lostStreams.Load(stream); isLost {
+			if isCovered, err := matchAll(selections, (*selection).covers, stream); !isCovered {
+				return false, cmp.Or(err, error(api.Errorf(api.CodePermissionDenied,
+					"realm %q cannot export partition %q to realm %q, because its first events were lost with an archive", own.realm, name, realm)))
+			}
+		}
 		streams = append(streams, stream)
 	}
 	return matchAll(selections, (*selection).covers, streams...)

@@ -144,6 +144,10 @@ func (p *plan) listNewGrants(state *subscriberState) (map[string]api.NewEvent, e
 		if err != nil || len(grants) == maxPlanEvents {
 			return grants, err
 		}
+		// Its backfill would never end, and later grants would wait for it. It stays in needs, in case the objects are copied back.
+		if state.current != nil && !granted.Seal && p.own.updateLostStream(stream, p.own.End) {
+			continue
+		}
 		grants[grantStream] = granted
 	}
 	return grants, nil
