@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -161,21 +162,32 @@ func (r *Reader) loadPage(segmentKey string) ([]Entry, error) {
 
 // FindSegment returns the segment that has position, which must be from 1 to catalog.End.
 func (r *Reader) FindSegment(catalog Catalog, position api.Position) (Entry, error) {
+	segment, _, err := r.findSegmentPath(catalog, position)
+	return segment, err
+}
+
+// findSegmentPath is FindSegment, and also returns the entries of lostCatalogLevel that lead to the segment.
+func (r *Reader) findSegmentPath(catalog Catalog, position api.Position) (_ Entry, lostEntries []Entry, _ error) {
 	found := Entry{Key: catalog.lastKey, level: math.MaxUint8}
 	for found.level > 0 {
-		load := r.loadPage
+		load, maxLevel := r.loadPage, found.level-1
 		if found.level == lostCatalogLevel {
 			load = r.loadLostPage
+			// The lost archive may itself have replaced one. Only a corrupt page forms a cycle.
+			if !slices.ContainsFunc(lostEntries, func(lost Entry) bool { return lost.Key == found.Key }) {
+				maxLevel = lostCatalogLevel
+			}
+			lostEntries = append(lostEntries, found)
 		}
 		page, err := load(found.Key)
 		if err != nil {
-			return Entry{}, err
+			return Entry{}, nil, err
 		}
 		index := searchEntries(page, position)
-		if index < 0 || page[index].level >= found.level {
-			return Entry{}, fmt.Errorf("%w: the catalog page of object %s lacks position %d", bincodec.ErrCorrupt, found.Key, position)
+		if index < 0 || page[index].level > maxLevel {
+			return Entry{}, nil, fmt.Errorf("%w: the catalog page of object %s lacks position %d", bincodec.ErrCorrupt, found.Key, position)
 		}
 		found = page[index]
 	}
-	return found, nil
+	return found, lostEntries, nil
 }

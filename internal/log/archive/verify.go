@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/bincodec"
 	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
@@ -55,22 +56,42 @@ func (v *verification) checkObject(key string, byteCount int64, check func() err
 }
 
 func (v *verification) checkSegments(catalog Catalog, maxSegments int) {
-	segment, err := v.FindSegment(catalog, 1+rand.N(catalog.End.Position))
-	firstKey := segment.Key
-	for count := 0; err == nil && count < maxSegments && len(v.problems) < maxReportedProblems && (count == 0 || segment.Key != firstKey); count++ {
-		v.checkObject(segment.Key, segment.Bytes, func() error { return v.verifySegment(segment) })
-		end := segment.End
+	segment, err := v.findUsedSegment(catalog, 1+rand.N(catalog.End.Position))
+	firstAfter := segment.usedAfter
+	for count := 0; err == nil && count < maxSegments && len(v.problems) < maxReportedProblems && (count == 0 || segment.usedAfter != firstAfter); count++ {
+		v.checkObject(segment.Key, segment.Bytes, func() error { return v.verifySegment(segment.Entry) })
+		end := segment.usedEnd
 		if end == catalog.End {
 			end = event.Mark{}
 		}
-		segment, err = v.FindSegment(catalog, end.Position+1)
-		if err == nil && segment.After != end {
-			err = fmt.Errorf("%w: object %s follows %v, expected %v", bincodec.ErrCorrupt, segment.Key, segment.After, end)
+		segment, err = v.findUsedSegment(catalog, end.Position+1)
+		if err == nil && segment.usedAfter != end {
+			err = fmt.Errorf("%w: object %s follows %v, expected %v", bincodec.ErrCorrupt, segment.Key, segment.usedAfter, end)
 		}
 	}
 	if err != nil {
 		v.problems = append(v.problems, err)
 	}
+}
+
+// usedSegment has the range of a segment that a catalog refers to. One of a lost archive can overlap those of the new one.
+type usedSegment struct {
+	Entry
+	usedAfter, usedEnd event.Mark
+}
+
+func (v *verification) findUsedSegment(catalog Catalog, position api.Position) (usedSegment, error) {
+	entry, lostEntries, err := v.findSegmentPath(catalog, position)
+	segment := usedSegment{Entry: entry, usedAfter: entry.After, usedEnd: entry.End}
+	for _, lost := range lostEntries {
+		if lost.After.Position > segment.usedAfter.Position {
+			segment.usedAfter = lost.After
+		}
+		if lost.End.Position < segment.usedEnd.Position {
+			segment.usedEnd = lost.End
+		}
+	}
+	return segment, err
 }
 
 func (r *Reader) verifyEvents(entry Entry) error {

@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
+	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
+	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
+)
+
+// startNewArchive replaces the store with store, and uploads the events from the block boundary before position floor up to end.
+func (f *fixture) startNewArchive(store *objectstoretest.Memory, floor, end api.Position) {
+	deleted, err := f.log.EventLog().FindBlockBoundary(floor)
+	require.NoError(f.t, err)
+	endMark, err := f.log.MarkAt(end)
+	require.NoError(f.t, err)
+	remaining, err := eventlog.Open(vfs.NewMemory(), "/log", eventlog.Options{})
+	require.NoError(f.t, errors.Join(err, remaining.SkipTo(deleted), remaining.Append(f.events[deleted.Position:end])))
+	f.store = store
+	require.NoError(f.t, f.store.Create(f.t.Context(), newArchiveKey, nil))
+	logs, err := f.newWriter().Archive(f.t.Context(), Snapshot{
+		Sources:         []Source{{Name: "site.0", Events: remaining, End: endMark, Deleted: deleted, Inherited: f.inherited}},
+		ArchivedHistory: f.history,
+		EncodeState:     func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false },
+	})
+	require.NoError(f.t, err)
+	f.inherited = logs[0].Catalog
+}
+
+func TestLostArchivesAreReadAndVerifiedOnceTheirSegmentsAreCopiedBack(t *testing.T) {
+	t.Parallel()
+	for name, lostCount := range map[string]int{"one lost archive": 1, "two lost archives": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := newSensorFixture(t, 3300)
+			end := api.Position(1100)
+			// Each segment has two blocks.
+			block, _, err := f.log.Export(nil, eventlog.Range{First: 1, Last: end}, 1)
+			require.NoError(t, err)
+			f.segmentBytes = int64(len(block)) * 3 / 2
+			f.inherited = f.archiveAndClean(f.newWriter(), end).Catalog
+			lostObjects := map[string][]byte{}
+			for range lostCount {
+				for _, key := range f.listKeys(segmentsDirectory) {
+					content, err := f.store.Read(t.Context(), key)
+					require.NoError(t, err)
+					lostObjects[key] = content
+				}
+				// The floor is inside the last segment, which so overlaps the first new one.
+				end += 1100
+				f.startNewArchive(new(objectstoretest.Memory), f.inherited.End.Position-10, end)
+			}
+			_, err = f.newReader(0, false).FindSegment(f.inherited, 1)
+			require.True(t, event.IsLost(err), err)
+
+			for key, content := range lostObjects {
+				require.NoError(t, f.store.Create(t.Context(), key, content))
+			}
+			archived, reader := f.loadPoint(), f.newReader(1<<20, false)
+			loaded, err := reader.LoadLog(archived)
+			require.NoError(t, err)
+			eventlogtest.RequireEvents(t, loaded.EventLog(), f.events[:end])
+			require.NoError(t, reader.Verify(t.Context(), []Log{archived}, math.MaxInt, skipPacing))
+
+			for _, key := range f.listKeys(segmentsDirectory) {
+				if content, err := f.store.Read(t.Context(), key); !strings.HasSuffix(key, pageSuffix) {
+					require.NoError(t, errors.Join(err, f.store.Delete(t.Context(), key)))
+					require.ErrorContains(t, reader.Verify(t.Context(), []Log{archived}, math.MaxInt, skipPacing), key)
+					require.NoError(t, f.store.Create(t.Context(), key, content))
+				}
+			}
+		})
+	}
+}
+
+func TestKnownIssueNewArchiveKeepsTheSegmentsOfACopyFromBeforeARestore(t *testing.T) {
+	t.Parallel()
+	for _, isRestored := range []bool{false, true} {
+		f := newSensorFixture(t, 3300)
+		f.inherited = f.archiveAndClean(f.newWriter(), 1100).Catalog
+		floor, earlierCopy := f.inherited.End.Position, f.copyObjects("")
+		if isRestored {
+			f.history = 2 * testHistory
+		}
+		f.inherited = f.archiveAndClean(f.newWriter(), 2200).Catalog
+		f.startNewArchive(earlierCopy, floor, 3300)
+		_, err := f.newReader(0, false).FindSegment(f.inherited, 1)
+		if isRestored {
+			knownissue.ExpectFailure(t, err == nil, "a new archive does not use the segments that it has from an earlier history")
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
