@@ -11,5 +11,8 @@ The replicated `SourceHistory` was rejected as evidence. It outlasts a cut, duri
 
 **Test.** `TestTokenOfAHistoryThatTheLinkedOriginLacksIsRefused` fails without the fix.
 
+**Regression.** A tester stopped a site without closing its link, and restored it at once. For 5 s, headquarters called the valid versions of the new history lost.
+A node now answers `unavailable` for 9 s after it first sees the history, by which time a silent link has closed. `TestHistoryThatASilentLinkLacksIsNotCalledLost` fails without that.
+
 **Limit.** Without a direct link, as during a cut or for a relayed mirror, the acceptance is still provisional. The token does not move meanwhile, so the refusal comes later.
 `TestKnownIssueTokenOfAnUnknownHistoryIsRefusedWithoutALink` shows that. A refusal would also hit the valid tokens of a site that was restored during the cut.

@@ -59,6 +59,8 @@ type Config struct {
 // its peers into a plan.View and acts on it without blocking. The others each
 // wait for one thing: a peer, a link, a mirror's source, the disk or a commit.
 type Shipper struct {
+	historyRequests plan.HistoryRequests
+
 	config Config
 	store  *store.Store
 	policy plan.Policy
@@ -135,11 +137,12 @@ func (s *Shipper) RemoveMember(ctx context.Context, name string) error {
 }
 
 // findLinkedHistory implements machine.Config.FindLinkedHistory.
-func (s *Shipper) findLinkedHistory(origin string) api.HistoryID {
+func (s *Shipper) findLinkedHistory(origin string, requested api.HistoryID) (latest api.HistoryID, isConfirmed bool) {
+	isConfirmed = s.historyRequests.RecordRequest(time.Now(), origin, requested)
 	if connected, found := s.view.Load().MapConnectedLinks()[origin]; found && !connected.Degraded {
-		return connected.History
+		return connected.History, isConfirmed
 	}
-	return 0
+	return 0, false
 }
 
 func (s *Shipper) requestStep() { notify.Signal(s.stepDue) }

@@ -23,7 +23,7 @@ const failurePauseFactor = 10
 // Uplink is the source of deleted events.
 type Uplink struct {
 	// FindHistory, unless nil, is machine.Config.FindLinkedHistory.
-	FindHistory func(origin string) api.HistoryID
+	FindHistory func(origin string, requested api.HistoryID) (latest api.HistoryID, isConfirmed bool)
 	// Call is machine.Config.CallUplink with a context.
 	Call func(ctx context.Context, request []byte) ([]byte, error)
 	// IsCarrier reports whether node has reported a link that it has dialed.
@@ -33,11 +33,11 @@ type Uplink struct {
 // SetUplink sets the source of deleted events.
 func (s *Store) SetUplink(uplink Uplink) { s.uplink.Store(&uplink) }
 
-func (s *Store) findLinkedHistory(origin string) api.HistoryID {
+func (s *Store) findLinkedHistory(origin string, requested api.HistoryID) (latest api.HistoryID, isConfirmed bool) {
 	if uplink := s.uplink.Load(); uplink != nil && uplink.FindHistory != nil {
-		return uplink.FindHistory(origin)
+		return uplink.FindHistory(origin, requested)
 	}
-	return 0
+	return 0, false
 }
 
 func (s *Store) callUplink(request []byte) ([]byte, error) {

@@ -52,3 +52,16 @@ func TestKnownIssueTokenOfAnUnknownHistoryIsRefusedWithoutALink(t *testing.T) {
 	page, err := local.NewClient("hq").ReadEvents(t.Context(), request)
 	knownissue.ExpectFailure(t, err != nil || len(page.Events) > 0, "without a link, a token of an unknown history gets neither the site's events nor a refusal")
 }
+
+func TestHistoryThatASilentLinkLacksIsNotCalledLost(t *testing.T) {
+	local, request, _ := startFleetWithUnknownHistory(t)
+	// Headquarters cannot tell this from a loss of the site, after which a restore has started that history.
+	local.Pause("site-01-1")
+	defer local.Resume("site-01-1")
+	store := newSingleAttemptClient(t, local.Fleet, "hq-1")
+	harness.WaitUntil(t, func(ctx context.Context) error {
+		_, err := store.ReadEvents(ctx, request)
+		require.NotEqual(t, api.CodeFailedPrecondition, api.CodeOf(err), err)
+		return err
+	})
+}

@@ -22,6 +22,8 @@ type sharedPrefix struct {
 	canGrow bool
 	// isAbsentAtOrigin is true if the history is unknown, although the mirror has every history of its linked origin.
 	isAbsentAtOrigin bool
+	// isLinkConfirmed is false while that link may lead to stopped nodes, which a restore has replaced with the history.
+	isLinkConfirmed bool
 	// archive has the events of the history after end, unless it is empty.
 	archive string
 }
@@ -48,20 +50,28 @@ func (v *View) findSharedPrefixOf(found *source, id api.HistoryID) (sharedPrefix
 	}
 	shared.canGrow = !isInLog && found.name != v.machine.realm && (!shared.isKnown || found.committed == found.base)
 	if err == nil && shared.canGrow && !shared.isKnown {
-		shared.isAbsentAtOrigin, err = v.isAbsentAtOrigin(found, id)
+		shared.isAbsentAtOrigin, shared.isLinkConfirmed, err = v.isAbsentAtOrigin(found, id)
 	}
 	return shared, err
 }
 
 // isAbsentAtOrigin reports whether found has reached the latest history of its linked origin without passing history id.
 // Without a link the origin may since have been restored, and have started that history.
-func (v *View) isAbsentAtOrigin(found *source, id api.HistoryID) (bool, error) {
+func (v *View) isAbsentAtOrigin(found *source, id api.HistoryID) (isAbsent, isLinkConfirmed bool, _ error) {
 	if v.machine.config.FindLinkedHistory == nil {
-		return false, nil
+		return false, false, nil
 	}
-	linked := v.machine.config.FindLinkedHistory(found.name)
+	linked, isLinkConfirmed := v.machine.config.FindLinkedHistory(found.name, id)
 	recorded, err := v.loadRecordedLineage(found, found.readable)
-	return err == nil && linked != 0 && recorded.Latest() == linked && recorded.FindEnd(history.RemoveBranch(id)) == 0, err
+	return err == nil && linked != 0 && recorded.Latest() == linked && recorded.FindEnd(history.RemoveBranch(id)) == 0, isLinkConfirmed, err
+}
+
+// checkUnmirrored answers for a number beyond the mirror, which can grow, unless isLost.
+func (s sharedPrefix) checkUnmirrored() (isLost bool, _ error) {
+	if s.isAbsentAtOrigin && !s.isLinkConfirmed {
+		return false, api.Errorf(api.CodeUnavailable, "the linked nodes of realm %q lack history %s, but a restore may just have replaced them; repeat the request", s.realm, s.history)
+	}
+	return s.isAbsentAtOrigin, nil
 }
 
 // newLostError reports that subject is beyond the prefix. The parameter last is its position, or 0 if that is unknown.
@@ -102,8 +112,13 @@ func (v *View) checkPosition(found *source, id api.HistoryID, position api.Posit
 		return err
 	}
 	shared, err := v.findSharedPrefixOf(found, id)
-	if err != nil || position <= shared.end || shared.canGrow && !shared.isAbsentAtOrigin && position > found.readable {
+	if err != nil || position <= shared.end {
 		return err
+	}
+	if shared.canGrow && position > found.readable {
+		if isLost, err := shared.checkUnmirrored(); !isLost {
+			return err
+		}
 	}
 	if isStale && shared.canGrow && !shared.isKnown {
 		return shared.newUndecidedError()
@@ -137,7 +152,11 @@ func (v *View) checkVersion(found *source, id api.HistoryID, stream string, vers
 		return found.newBehindError()
 	}
 	if shared.canGrow {
-		if isReplaced, err := found.hasVersion(stream, version, found.readable); err != nil || !isReplaced && !shared.isAbsentAtOrigin {
+		isLost, err := found.hasVersion(stream, version, found.readable)
+		if err == nil && !isLost {
+			isLost, err = shared.checkUnmirrored()
+		}
+		if err != nil || !isLost {
 			return err
 		}
 		if isStale && !shared.isKnown {

@@ -42,7 +42,8 @@ type Config struct {
 	// CallUplink, unless nil, returns the result of View.ServeUplinkRequest in a realm that mirrors this one.
 	CallUplink func(request []byte) ([]byte, error)
 	// FindLinkedHistory, unless nil, returns the latest history of origin if a working link reaches its majority, and otherwise 0.
-	FindLinkedHistory func(origin string) api.HistoryID
+	// The result isConfirmed is true if that link has received something since the first call with the history requested.
+	FindLinkedHistory func(origin string, requested api.HistoryID) (latest api.HistoryID, isConfirmed bool)
 	// HasNoUplink is true in a realm that dials no other. The exports of the realms that dial it do not apply to it.
 	HasNoUplink bool
 	// PaceRepair, unless nil, may block. It is called with the size of each piece that FillSegment copies.
