@@ -122,3 +122,27 @@ func TestKnownIssueOptionalInputInTheLostPrefixOfAMirrorIsNotOmitted(t *testing.
 		knownissue.ExpectFailure(t, !isOmitted, "an input whose record is lost counts as missing, so optional_after omits it")
 	})
 }
+
+func TestKnownIssueScheduledConsumerOfAnEarlyInstanceOfAnotherRealmIsRebuilt(t *testing.T) {
+	runWithSteppedClock(t, func(t *testing.T, site *testRealm, clock *steppedClock) {
+		hq := startRealm(t, "hq")
+		isLinkUp := linkRealms(hq, site)
+		hq.startWorker("w", 4)
+		site.startWorker("w", 4)
+		site.applyJobs(newTickJob())
+		hq.applyJobs(newTickJob("@site/tick/{time}"))
+		clock.setOffset(30 * time.Minute)
+		advanceTime(time.Minute)
+		isLinkUp.Store(false)
+		clock.setOffset(0)
+		advanceTime(10 * time.Minute)
+		const name = "hq/tick/2000-01-01T00:10"
+		early := hq.getPartition(name)
+		require.Equal(t, api.PartitionBuilt, early.State)
+		isLinkUp.Store(true)
+		advanceTime(time.Minute)
+		current := hq.getPartition(name)
+		knownissue.ExpectFailure(t, current.State == api.PartitionBuilt && current.RunID != early.RunID, "the cascade has no_rebuild, although the consumer's tick has passed")
+		require.Equal(t, api.PartitionTainted, current.State)
+	})
+}
