@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/kolvana/realmlog/api"
@@ -73,7 +72,7 @@ func (d dialer) buildSecurityOptions() []grpc.DialOption {
 	if d.tlsConfig == nil {
 		return []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}
 	}
-	options := []grpc.DialOption{grpc.WithTransportCredentials(credentials.NewTLS(d.tlsConfig))}
+	options := []grpc.DialOption{grpc.WithTransportCredentials(newRenewingCredentials(d.tlsConfig))}
 	if d.authorization != "" {
 		options = append(options, grpc.WithPerRPCCredentials(d))
 	}
