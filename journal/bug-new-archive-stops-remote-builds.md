@@ -28,5 +28,9 @@ The lost job catalog of a trusted realm also stops them, until it applies a job.
   The planner now grants no stream whose first event is lost, and the scheduler refuses that want. It learns this from the planner's memory, because its own read could stall on the archive.
   Test: `TestWantForAPartitionWithLostEventsIsRefusedAndDelaysNoOtherGrant`. A backfill that was granted before the loss was noticed still waits for the old objects.
 
-**Open.** An optional input whose record is lost counts as missing, so a consumer is built without it and names it in `omitted_inputs` (`TestKnownIssueOptionalInputInTheLostPrefixOfAMirrorIsNotOmitted`).
-No fix was attempted. Until the owner answers, a lost record looks like one that never existed, and waiting for that answer would stop such consumers during a cut.
+**The first fix also omitted optional inputs**, as a third independent model tester showed: a lost record counted as missing, so a rebuild replaced a complete instance by a partial one.
+Such an input now counts as required if its owner reports an instance, or has not answered and the consumer's last instance used it. Otherwise the consumer waits at least 10 s for the owner.
+Waiting without a limit was rejected: a lost record looks like one that never existed, so a cut would stop new partitions. Test: `TestOptionalInputInTheLostPrefixOfAMirrorIsNotOmitted`.
+
+**Open.** A consumer that is first built while the owner does not answer names the input in `omitted_inputs`, and is rebuilt only after a taint of that input
+(`TestKnownIssueInstanceThatOmittedALostInputDuringACutIsNotUsedAfterIt`).

@@ -113,3 +113,40 @@ func TestRequestInTheLostPrefixOfAMirrorIsNotShownAsUndelivered(t *testing.T) {
 		require.Equal(t, api.BackfillCanceled, call(t, hq.GetBackfill, api.GetRequest{ID: "open", Wait: true}).State)
 	})
 }
+
+// runWithLostOptionalInput builds hq/report/1/old from site/weather/1, and then loses the record of that input.
+func runWithLostOptionalInput(t *testing.T, test func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool)) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
+		report := newJob("report/{n}/{name}")
+		report.OptionalInputs, report.OptionalAfter = []string{"@site/weather/{n}"}, api.Duration(time.Nanosecond)
+		site.applyJobs(newJob("weather/{n}"))
+		hq.applyJobs(report)
+		hq.build("site/weather/1")
+		hq.build("hq/report/1/old")
+		hq.settings.Store = lostPrefixStore{hq.store, call(t, site.store.ReadEvents, api.ReadEventsRequest{Realm: "site", Backward: true, Limit: 1}).Events[0].Position, ""}
+		hq.restartNode()
+		test(t, hq, site, isLinkUp)
+	})
+}
+
+func TestOptionalInputInTheLostPrefixOfAMirrorIsNotOmitted(t *testing.T) {
+	runWithLostOptionalInput(t, func(t *testing.T, hq, _ *testRealm, isLinkUp *atomic.Bool) {
+		require.Contains(t, hq.awaitWant(hq.createWant("hq/report/1/new"), api.WantFailed).Message, "taint it to build it again")
+		hq.build("hq/report/2/new")
+
+		isLinkUp.Store(false)
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "hq/report/1/old"})
+		hq.build("hq/report/3/new")
+		advanceTime(time.Minute)
+		hq.requireRunCount("hq/report/1/old", 1)
+
+		isLinkUp.Store(true)
+		advanceTime(time.Minute)
+		hq.requireRunCount("hq/report/1/old", 1)
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "site/weather/1"})
+		advanceTime(time.Minute)
+		for _, name := range []string{"hq/report/1/old", "hq/report/1/new"} {
+			require.Len(t, hq.getPartition(name).Inputs, 1, name)
+		}
+	})
+}

@@ -19,6 +19,8 @@ type Resolution struct {
 	Missing []string
 	// MissingOptional is the part of Missing that only optional_inputs names. The scheduler moves those to Omitted at their deadline.
 	MissingOptional, Omitted []string
+	// Lost is the part of Missing whose record, if there was one, is in the lost prefix of a mirror.
+	Lost []string
 	// Required has the inputs that are not optional, in name order.
 	Required []string
 	// Failure says why the partition cannot be built.
@@ -107,7 +109,9 @@ func (r *Resolution) readInputs(readHead HeadReader, inputs []string) error {
 		}
 		head, err := readHead(input)
 		switch {
-		case IsNotExported(err) || IsLost(err):
+		case IsLost(err):
+			r.Missing, r.Lost = append(r.Missing, input), append(r.Lost, input)
+		case IsNotExported(err):
 			// A want makes the owner export it, or build it.
 			r.Missing = append(r.Missing, input)
 		case err != nil:

@@ -124,7 +124,7 @@ func (s *Scheduler) importWantOutcome(batch *model.Batch, origin, id string, out
 	if answer.State == api.WantSatisfied && want.Source == model.SourceInput {
 		// The record precedes the answer, so a further want would not make it readable.
 		if _, err := s.environment.Reader.ReadPartition(want.Partition); model.IsLost(err) {
-			answer = &model.WantOutcome{State: api.WantFailed, Message: "its record was lost with an archive; taint it to build it again"}
+			answer = &model.WantOutcome{State: api.WantFailed, Message: lostRecordMessage}
 		}
 	}
 	batch.EndWant(id, *answer)

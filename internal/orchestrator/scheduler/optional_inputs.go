@@ -3,14 +3,23 @@ package scheduler
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 // optionalInputPollInterval is how often a partition is resolved whose edges do not tell when it can run.
 const optionalInputPollInterval = 2 * time.Second
+
+const (
+	// lostInputTimeout is the minimum optional_after for an input in model.Resolution.Lost, within which its owner can report an instance.
+	lostInputTimeout = 10 * time.Second
+	// lostRecordMessage ends the want for an input whose owner has reported an instance in the lost prefix of its mirror.
+	lostRecordMessage = "its record was lost with an archive; taint it to build it again"
+)
 
 // omitOptionalInputs moves the missing optional inputs to Omitted once the partition need not wait for them. It returns the
 // inputs to request, which include omitted ones, so that their runs continue. One that has failed is not requested again.
@@ -27,16 +36,21 @@ func (s *Scheduler) omitOptionalInputs(name string, target *model.Target, resolu
 	}
 	previous, _, err := model.ReadLatest[model.PartitionRecord](s.environment.Reader, model.PartitionStream(name), model.TypePartitionBuilt)
 	oldest := target.Wants[0]
-	now, deadline := s.environment.RealmTime, cmp.Or(oldest.OptionalStart, oldest.CreatedAt).Add(time.Duration(resolution.Job.Info.OptionalAfter))
+	start := cmp.Or(oldest.OptionalStart, oldest.CreatedAt)
+	now, deadline := s.environment.RealmTime, start.Add(time.Duration(resolution.Job.Info.OptionalAfter))
 	isOverdue := !deadline.After(now) && !s.topology.Clock.Unconfirmed
 	var awaited []string
 	for _, input := range resolution.Missing {
 		_, isOptional := slices.BinarySearch(resolution.MissingOptional, input)
 		_, wasOmitted := slices.BinarySearch(previous.OmittedInputs, input)
-		if _, hasFailed := s.state.FindInputFailure(target, input); !isOptional || !hasFailed && !slices.Contains(invalid, input) {
+		isLost := !wasOmitted && slices.Contains(resolution.Lost, input)
+		isOptional = isOptional && (!isLost || !s.hasLostInstance(target, previous, input))
+		_, hasFailed := s.state.FindInputFailure(target, input)
+		if !isOptional || !hasFailed && !slices.Contains(invalid, input) {
 			requested = append(requested, input)
 		}
-		if isOptional && (isOverdue || wasOmitted) {
+		awaitsOwner := isLost && !hasFailed && now.Before(start.Add(lostInputTimeout))
+		if isOptional && (isOverdue && !awaitsOwner || wasOmitted) {
 			resolution.Omitted = append(resolution.Omitted, input)
 		} else {
 			awaited = append(awaited, input)
@@ -48,6 +62,15 @@ func (s *Scheduler) omitOptionalInputs(name string, target *model.Target, resolu
 	s.timers.putUnlessLater(name, deadline)
 	resolution.Missing = awaited
 	return requested, err
+}
+
+// hasLostInstance reports whether input, whose record is unreadable, is known to be built: its owner has
+// reported an instance, or it has not answered and previous has used one. Such an input counts as required.
+func (s *Scheduler) hasLostInstance(target *model.Target, previous model.PartitionRecord, input string) bool {
+	if failure, hasFailed := s.state.FindInputFailure(target, input); hasFailed {
+		return failure.Outcome.FailedInput == input && strings.HasSuffix(failure.Outcome.Message, lostRecordMessage)
+	}
+	return slices.ContainsFunc(previous.Inputs, func(used api.Instance) bool { return used.Partition == input })
 }
 
 // listInvalidOptionalInputs returns the built optional inputs that a taint reaches, but that their owner, which may be cut off, has not tainted.
