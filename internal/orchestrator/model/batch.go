@@ -125,7 +125,14 @@ func (b *Batch) CountRequests(kind Kind) int { return b.requestCounts[kind] }
 
 // CreateWant adds a new want.
 func (b *Batch) CreateWant(id string, created WantCreated) {
-	b.addRequest(KindWant, TypeWantCreated, created.Partition, created, Message{ID: id, Want: &created})
+	b.CreateRedactedWant(id, created, created.InheritedRank)
+}
+
+// CreateRedactedWant is CreateWant with sentRank as the InheritedRank in the message to another realm.
+func (b *Batch) CreateRedactedWant(id string, created WantCreated, sentRank *Rank) {
+	sent := created
+	sent.InheritedRank = sentRank
+	b.addRequest(KindWant, TypeWantCreated, created.Partition, created, Message{ID: id, Want: &sent})
 }
 
 // CreateTaint adds a new taint.

@@ -143,7 +143,7 @@ func (s *Scheduler) resolveInput(input *vertex) error {
 	case isLocal:
 		rank := *input.inherited.rank
 		rank.Ancestors = []string{input.inherited.parent.name}
-		s.createInputWant(input.name, &rank)
+		s.createInputWant(input.name, &rank, nil)
 	default:
 		s.requestRemoteInput(input, nil)
 	}
@@ -175,9 +175,9 @@ func (s *Scheduler) reportFailure(input *vertex) (found bool) {
 	return found
 }
 
-func (s *Scheduler) createInputWant(name string, rank *model.Rank) *model.Batch {
+func (s *Scheduler) createInputWant(name string, rank, sentRank *model.Rank) *model.Batch {
 	batch := s.addDecision(newPartitionKey(name))
-	batch.CreateWant(model.GeneratedIDPrefix+"input:"+s.generateID(), model.WantCreated{Partition: name, Source: model.SourceInput, Priority: rank.Priority, InheritedRank: rank})
+	batch.CreateRedactedWant(model.GeneratedIDPrefix+"input:"+s.generateID(), model.WantCreated{Partition: name, Source: model.SourceInput, Priority: rank.Priority, InheritedRank: rank}, sentRank)
 	return batch
 }
 
@@ -190,7 +190,9 @@ func (s *Scheduler) requestRemoteInput(input *vertex, wants []*model.Want) {
 		return
 	}
 	ancestors := input.listAncestors()
-	if start := slices.Index(ancestors, input.name); start >= 0 {
+	redactedName := redactPartition(input.name)
+	if start := slices.IndexFunc(ancestors, func(name string) bool { return name == input.name || name == redactedName }); start >= 0 {
+		ancestors[start] = input.name
 		input.inherited.parent.cycle = ancestors[start:]
 		s.enqueue(input.inherited.parent)
 		return
@@ -198,7 +200,7 @@ func (s *Scheduler) requestRemoteInput(input *vertex, wants []*model.Want) {
 	rank := *input.inherited.rank
 	rank.SetAncestors(ancestors, input.inherited.crossings)
 	// The new want comes first, so that the input keeps its run and its count of attempts.
-	batch := s.createInputWant(input.name, &rank)
+	batch := s.createInputWant(input.name, &rank, s.redactRank(rank, partition.Realm(input.name)))
 	cancelInputWants(batch, wants, "replaced by a want with another rank")
 }
 

@@ -1,0 +1,14 @@
+# A want told a filtered site the names of hidden partitions
+
+Found by an independent model reviewer. The want for a site's input listed every waiting partition in `inherited_rank.ancestors`, and the site receives its whole outbox.
+
+**Fix.** The message has `REALM/hidden-DIGEST` for each ancestor that the recipient neither owns nor has been sent. The sender's own record keeps the names.
+A realm finds a cycle by the name or the digest of its input. Earlier releases accept a digest as a partition and pass it on, so the cycle is found when it returns to the realm that made the digest.
+A constant placeholder was rejected: headquarters would erase each site's names in turn, and never find a cycle through two sites. Redacting at the export was rejected: all releases must send the same bytes.
+
+**Tests.** `TestWantForAnInputNamesNoHiddenAncestor` and `TestCycleThroughHiddenPartitionsOfThreeRealmsFails`.
+
+**Cost.** One export check per local ancestor. The message for a cycle has digests for hidden partitions and those of third realms.
+A site can confirm a name that it guesses, and still sees the ancestors' realms. Earlier messages keep their names.
+
+**Open.** The outcome of a failed want can name a hidden input (`TestKnownIssueFailureOfAWantNamesNoHiddenInput`). No fix was attempted.
