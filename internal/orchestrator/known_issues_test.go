@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -107,23 +108,26 @@ func TestKnownIssueCanceledWantGetsNoRunAfterAStallACutAndAChangeOfLeader(t *tes
 	})
 }
 
-func TestKnownIssueOptionalInputInTheLostPrefixOfAMirrorIsNotOmitted(t *testing.T) {
-	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
-		report := newJob("report")
-		report.OptionalInputs, report.OptionalAfter = []string{"@site/weather"}, api.Duration(5*time.Second)
-		site.applyJobs(newJob("weather"))
-		hq.applyJobs(report)
-		hq.build("site/weather")
-		hq.settings.Store = lostPrefixStore{hq.store, call(t, site.store.ReadEvents, api.ReadEventsRequest{Realm: "site", Backward: true, Limit: 1}).Events[0].Position, ""}
-		hq.restartNode()
-		id := hq.createWant("hq/report")
+func TestKnownIssueInstanceThatOmittedALostInputDuringACutIsNotUsedAfterIt(t *testing.T) {
+	runWithLostOptionalInput(t, func(t *testing.T, hq, _ *testRealm, isLinkUp *atomic.Bool) {
+		isLinkUp.Store(false)
+		hq.build("hq/report/1/new")
+		isLinkUp.Store(true)
 		advanceTime(time.Minute)
-		isOmitted := hq.getWant(id).State == api.WantSatisfied && len(hq.getPartition("hq/report").Inputs) == 0
-		knownissue.ExpectFailure(t, !isOmitted, "an input whose record is lost counts as missing, so optional_after omits it")
+		current := hq.getPartition("hq/report/1/new")
+		knownissue.ExpectFailure(t, current.State != api.PartitionBuilt || len(current.Inputs) == 1, "only a readable record of an omitted input starts a rebuild")
 	})
 }
 
-func TestKnownIssueScheduledConsumerOfAnEarlyInstanceOfAnotherRealmIsRebuilt(t *testing.T) {
+func TestKnownIssueFailureOfAWantNamesNoHiddenInput(t *testing.T) {
+	runWithFilteredSites(t, func(t *testing.T, hq, site, _ *testRealm) {
+		hq.applyJobs(newJob("public/site", "secret"))
+		want := site.awaitWant(site.createWant("hq/public/site"), api.WantFailed)
+		knownissue.ExpectFailure(t, !strings.Contains(want.Message, "hq/secret"), "the outcome of a want is sent as the owner has recorded it")
+	})
+}
+
+func TestKnownIssueConsumerOfAnEarlyInstanceThatWasBuiltBeforeItsTickIsRebuilt(t *testing.T) {
 	runWithSteppedClock(t, func(t *testing.T, site *testRealm, clock *steppedClock) {
 		hq := startRealm(t, "hq")
 		isLinkUp := linkRealms(hq, site)
@@ -135,14 +139,11 @@ func TestKnownIssueScheduledConsumerOfAnEarlyInstanceOfAnotherRealmIsRebuilt(t *
 		advanceTime(time.Minute)
 		isLinkUp.Store(false)
 		clock.setOffset(0)
-		advanceTime(10 * time.Minute)
 		const name = "hq/tick/2000-01-01T00:10"
-		early := hq.getPartition(name)
-		require.Equal(t, api.PartitionBuilt, early.State)
+		hq.build(name)
+		advanceTime(10 * time.Minute)
 		isLinkUp.Store(true)
 		advanceTime(time.Minute)
-		current := hq.getPartition(name)
-		knownissue.ExpectFailure(t, current.State == api.PartitionBuilt && current.RunID != early.RunID, "the cascade has no_rebuild, although the consumer's tick has passed")
-		require.Equal(t, api.PartitionTainted, current.State)
+		knownissue.ExpectFailure(t, hq.getPartition(name).State == api.PartitionBuilt, "no run of the partition has served the want of its tick")
 	})
 }

@@ -91,7 +91,12 @@ func FormatTaintMessage(id, reason string) string {
 func isReplacementMessage(message string) bool {
 	id, reason, _ := strings.Cut(strings.TrimPrefix(message, taintMessagePrefix), ": ")
 	taint := Taint{Header: Header{ID: id}}
-	return !taint.IsFromClient() && (strings.HasPrefix(reason, staleReasonPrefix) || strings.HasPrefix(reason, lostReasonPrefix))
+	return !taint.IsFromClient() && IsReplacementReason(reason)
+}
+
+// IsReplacementReason reports whether a cascade with reason counts as a replacement.
+func IsReplacementReason(reason string) bool {
+	return strings.HasPrefix(reason, staleReasonPrefix) || strings.HasPrefix(reason, lostReasonPrefix)
 }
 
 // findReplacement returns the record of the first taint of instance, if it has one and no taint since has declared its partition wrong.

@@ -190,8 +190,10 @@ func (s *Scheduler) importInvalidation(batch *model.Batch, event api.Event) erro
 	return nil
 }
 
+const cascadeIDPrefix = model.GeneratedIDPrefix + "cascade:"
+
 func (s *Scheduler) generateCascadeID(origin string) string {
-	return model.GeneratedIDPrefix + "cascade:" + origin + ":" + s.generateID()
+	return cascadeIDPrefix + origin + ":" + s.generateID()
 }
 
 // readPastInvalidations is the model.Reader for the partitions that runs read.

@@ -3,11 +3,14 @@ package scheduler
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
+
+const tickWantIDPrefix = model.GeneratedIDPrefix + "tick:"
 
 func (s *Scheduler) planSchedules() {
 	if s.topology.Clock.Unconfirmed || s.planRetraction() {
@@ -53,7 +56,15 @@ func (s *Scheduler) fireTicks(key model.Key, job *model.Job) error {
 
 // formatTickWantID returns the ID that a want has when its tick first fires.
 func formatTickWantID(jobName string, tick time.Time, index int) string {
-	return fmt.Sprintf("%stick:%s:%s:%d", model.GeneratedIDPrefix, jobName, tick.Format(model.TickLayout), index)
+	return fmt.Sprintf("%s%s:%s:%d", tickWantIDPrefix, jobName, tick.Format(model.TickLayout), index)
+}
+
+// parseTickWantID returns the tick in an id that starts with a result of formatTickWantID.
+func parseTickWantID(id string) (tick time.Time, isTickWant bool) {
+	suffix, isTickWant := strings.CutPrefix(id, tickWantIDPrefix)
+	_, suffix, _ = strings.Cut(suffix, ":")
+	tick, err := time.Parse(model.TickLayout, suffix[:min(len(suffix), len(time.Time{}.Format(model.TickLayout)))])
+	return tick, isTickWant && err == nil
 }
 
 // createTickWant creates the want of a tick once since the last step back of the realm clock,

@@ -3,6 +3,8 @@ package scheduler
 import (
 	"cmp"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -23,7 +25,7 @@ func (s *Scheduler) planTaint() {
 	}
 	key := model.Key{Kind: model.KindTaint, Name: taint.ID}
 	s.attemptStep(key, func() error {
-		step := taintStep{state: s.state, reader: s.environment.Reader, taint: taint, batch: s.addDecision(key), generateID: s.generateID}
+		step := taintStep{state: s.state, reader: s.environment.Reader, taint: taint, batch: s.addDecision(key), generateID: s.generateID, realmTime: s.environment.RealmTime}
 		err := step.buildBatch()
 		s.requestConfirmations(step.batch, taint)
 		return err
@@ -38,6 +40,7 @@ type taintStep struct {
 	taint      *model.Taint
 	batch      *model.Batch
 	generateID func() string
+	realmTime  time.Time
 
 	progress  model.TaintAdvanced
 	readCount int
@@ -56,11 +59,20 @@ func (t *taintStep) buildBatch() error {
 	t.batch.Add(stream, api.StreamExists, model.TypeTaintAdvanced, t.progress)
 	if len(t.progress.Instances) > 0 {
 		t.batch.Add(model.InvalidationStream(t.state.Realm), api.AnyVersion, model.TypeInstancesTainted,
-			model.TaintCreated{Instances: t.progress.Instances, Reason: t.taint.Reason, NoRebuild: t.taint.NoRebuild})
+			model.TaintCreated{Instances: t.progress.Instances, Reason: t.formatReason(), NoRebuild: t.taint.NoRebuild})
 	} else if t.progress.VisitedCount == len(t.taint.Frontier) && t.progress.NextIndex >= roots.Len() {
 		t.batch.AddFinal(stream, api.StreamExists, model.TypeTaintApplied, model.Empty{})
 	}
 	return err
+}
+
+// formatReason quotes a client's reason that would otherwise be interpreted as one of the scheduler.
+func (t *taintStep) formatReason() string {
+	reason := t.taint.Reason
+	if t.taint.IsFromClient() && (model.IsReplacementReason(reason) || strings.HasSuffix(reason, earlyTickReason)) {
+		return model.FormatMessage(`"%s"`, reason)
+	}
+	return reason
 }
 
 func (t *taintStep) isFull() bool {
@@ -130,7 +142,7 @@ func (t *taintStep) visitConsumers(instance api.Instance) error {
 func (t *taintStep) taintInstance(instance api.Instance) error {
 	t.readCount++
 	stream := model.PartitionStream(instance.Partition)
-	message := model.FormatTaintMessage(t.taint.ID, cmp.Or(t.taint.Reason, "no reason given"))
+	message := model.FormatTaintMessage(t.taint.ID, cmp.Or(t.formatReason(), "no reason given"))
 	head, err := t.reader.ReadPartition(instance.Partition)
 	isHandled := !head.IsInstance(head.RunID) && (head.Message == message || t.isRebuilding(instance.Partition))
 	// A consumer whose tick is not due stays tainted when its input is rebuilt.
@@ -149,7 +161,7 @@ func (t *taintStep) taintInstance(instance api.Instance) error {
 	}
 	t.batch.Add(stream, head.Version, model.TypePartitionTainted, model.PartitionRecord{RunID: record.RunID, Job: record.Job, Message: message})
 	if t.taint.NoRebuild {
-		return nil
+		return t.repeatPastTick(instance.Partition, head)
 	}
 	discoveredInputs, err := t.selectDiscoveredInputs(instance.Partition, record)
 	t.batch.CreateWant(model.GeneratedIDPrefix+"rebuild:"+t.generateID(), model.WantCreated{Partition: instance.Partition, Source: model.SourceTaint, DiscoveredInputs: discoveredInputs})
