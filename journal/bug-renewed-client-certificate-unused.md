@@ -12,4 +12,4 @@ An independent model tester saw it. When the old certificate expired, a worker f
 
 **Test.** `TestConnectedClientContinuesWithItsRenewedCertificate` failed before.
 
-**Cost.** One reconnection per renewal. A client whose clock is behind by more than the remaining validity at the renewal still fails.
+**Cost.** One reconnection per renewal. It fails a backup that is running then, with an error, as a second tester showed; that backup would have finished before. A client whose clock is behind by more than the remaining validity at the renewal still fails.

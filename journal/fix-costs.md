@@ -22,3 +22,15 @@ without them, three runs took 61.9, 57.4 and 71.3 bytes, and with them (1387679)
 
 Appends, 8bd1efe against 1387679: 138,655, 160,349 and 150,919 per second before, and 135,106, 167,451 and 133,349 after. The median is 10% lower, and the ranges overlap.
 In the two slow runs after, the machine's cores waited 15 and 18 s for its host, against 3 to 11 s in the others.
+
+## The credit window, fallback links and repeated WAL states
+
+1387679 against 9a5e681, three alternating runs each.
+
+| Command | Before | After |
+| --- | --- | --- |
+| `bench append --duration 10s`, appends/s | 172,193, 187,913, 196,565 | 196,822, 195,270, 196,360 |
+| The same, p99 in ms | 12.1, 10.3, 10.0 | 9.7, 9.7, 9.7 |
+| `bench catchup --sites 4 --events 1000000`, seconds | 3.6, 3.8, 7.0 | 6.7, 6.5, 4.8 |
+
+The catch-up's median is 2.7 s higher, within the earlier range. Earlier runs of one commit have ranged from 2.4 to 7.5 s, so three runs cannot exclude a cost.

@@ -238,7 +238,7 @@ The brief's promises outrank any limit in the documents: a "Limit" records what 
 198. **P198.** A run's log is readable in any realm that mirrors it: the first 192 KiB within a second, and the last 64 KiB at the end. (docs/builds.md, The job process) Limit: after a cancel or lost lease, a follower can end before the remainder.
 199. **P199.** When the first process exits, and on a cancel, timeout, lost lease or worker death, every process of the job gets SIGKILL, including those that called `setsid`. (docs/builds.md, The job process) Limit: not other users' processes, nor those outside the group if worker and supervisor are killed together outside systemd.
 200. **P200.** A want for a partition that no job matches is refused locally, and failed by another realm with the same message. (docs/builds.md, Wants)
-201. **P201.** A missing input becomes a want of its own, whose failure fails the wants that need it. A dependency cycle, also across realms, fails with the cycle named. (docs/builds.md, Wants)
+201. **P201.** A missing input becomes a want of its own, whose failure fails the wants that need it. A dependency cycle, also across realms, fails with the cycle named; a site sees partitions that are not exported to it as digests. (docs/builds.md, Wants)
 202. **P202.** A want expires after its `ttl`, but is satisfied if its partition was built in time, however late it is delivered. (docs/builds.md, Wants)
 203. **P203.** A run is canceled when its last want ends, and a new want for a failed partition starts at attempt 1. (docs/builds.md, Wants)
 204. **P204.** `want why` lists the blockers down through the inputs, including a pending taint or delivery. `partition show` prints inputs and consumers, and `want list --source` selects by source. (docs/builds.md, Wants; docs/builds.md, Taints)
