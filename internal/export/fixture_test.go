@@ -85,12 +85,16 @@ func (o *origin) checkPartitions(realm string, names ...string) api.Code {
 	return api.CodeOf(err)
 }
 
-func (o *origin) planAppend() []api.StreamAppend {
+func (o *origin) openMirrors() map[string]export.Snapshot {
 	mirrors := map[string]export.Snapshot{}
 	for _, mirrored := range o.View().Origins() {
 		mirrors[mirrored.Realm] = o.openSnapshot(mirrored.Realm)
 	}
-	appends, err := o.planner.Plan(o.openSnapshot("hq"), mirrors, true)
+	return mirrors
+}
+
+func (o *origin) planAppend() []api.StreamAppend {
+	appends, err := o.planner.Plan(o.openSnapshot("hq"), o.openMirrors(), true)
 	require.NoError(o.t, err)
 	return appends
 }
