@@ -42,6 +42,12 @@ func TestConsumerInAnotherRealmFinishesUnderContinuousArrivals(t *testing.T) {
 				site.appendReadingsFor(17 * time.Minute)
 				require.Equal(t, api.WantSatisfied, hq.getWant(wantID).State)
 				require.Greater(t, len(site.readRuns().ForPartition("site/rollup/1")), 2, "the delayed rebuild has followed")
+
+				site.appendReadingsFor(13 * time.Minute)
+				advanceTime(15 * time.Minute)
+				require.Equal(t, api.WantSatisfied, hq.getWant(wantID).State, "the arrivals have ended")
+				hq.requireIdle()
+				site.requireIdle()
 			})
 		})
 	}
