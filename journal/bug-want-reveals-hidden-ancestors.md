@@ -11,4 +11,14 @@ A constant placeholder was rejected: headquarters would erase each site's names 
 **Cost.** One export check per local ancestor. The message for a cycle has digests for hidden partitions and those of third realms.
 A site can confirm a name that it guesses, and still sees the ancestors' realms. Earlier messages keep their names.
 
-**Open.** The outcome of a failed want can name a hidden input (`TestKnownIssueFailureOfAWantNamesNoHiddenInput`). No fix was attempted.
+## The outcome of a failed want
+
+The site also receives the stream of its want and the answer. Both had the name of the failed input, the error text of its job, and the direct input in `awaited_input`.
+
+**Fix.** The scheduler writes a digest for each partition that the site may not have, including those of third realms, and omits the error of a hidden job.
+The name in `awaited_input` cannot simply be dropped: every release derives from it the watch that repeats the want once the input is built.
+So the same append creates and ends a local want `@cause:ID` with the whole outcome. That keeps the watch without a format change, and the site's message names it.
+
+**Tests.** `TestFailureOfAWantNamesNoHiddenInput` and `TestWantWithARedactedFailureIsRepeatedOnceItsInputIsBuilt`.
+
+**Cost.** One more failed want at headquarters for each such failure. A site's user needs headquarters for the error of a hidden job. Earlier outcomes keep their text.

@@ -1,11 +1,15 @@
 package orchestrator
 
 import (
+	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -53,5 +57,74 @@ func TestCycleThroughHiddenPartitionsOfThreeRealmsFails(t *testing.T) {
 		for name, realm := range map[string]*testRealm{"site/a": site, "hq/secret": hq, "other/b": other} {
 			require.Contains(t, realm.awaitWant(realm.createWant(name), api.WantFailed).Message, "dependency cycle", name)
 		}
+	})
+}
+
+// readExportedRequests returns the data of the events of the outbox for recipient and of the wants of recipient, which are always exported.
+func (r *testRealm) readExportedRequests(recipient string) string {
+	var data strings.Builder
+	for _, prefix := range []string{model.KindOutbox.Stream(r.store.Realm, recipient), model.KindWant.Stream(r.store.Realm, model.ImportedID(recipient, ""))} {
+		for _, stored := range call(r.t, r.store.ReadEvents, api.ReadEventsRequest{Realm: r.store.Realm, Filter: api.Filter{StreamPrefix: prefix}, Limit: 1000}).Events {
+			data.Write(stored.Data)
+		}
+	}
+	return data.String()
+}
+
+func TestFailureOfAWantNamesNoHiddenInput(t *testing.T) {
+	for name, test := range map[string]struct {
+		jobs                           []api.Job
+		expectedMessage, expectedCause string
+	}{
+		"no job":            {[]api.Job{newJob("public/site", "secret")}, "input hq/hidden-", `no job matches partition "hq/secret"`},
+		"failed job":        {[]api.Job{newJob("public/site", "secret"), newJob("secret")}, "input hq/hidden-", "secret text"},
+		"third realm":       {[]api.Job{newJob("public/site", "@other/secret")}, "input other/hidden-", `no job matches partition "other/secret"`},
+		"cycle":             {[]api.Job{newJob("public/site", "secret"), newJob("secret", "@site/a")}, "dependency cycle", ""},
+		"local cycle":       {[]api.Job{newJob("public/site", "secret"), newJob("secret", "public/site")}, "dependency cycle", "hq/secret"},
+		"invalid input":     {[]api.Job{newJob("public/site", "@secret/a")}, "inputs of hq/public/site", `"secret"`},
+		"requester's input": {[]api.Job{newJob("public/site", "secret"), newJob("secret", "@site/absent")}, `no job matches partition "site/absent"`, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFilteredSites(t, func(t *testing.T, hq, site, _ *testRealm) {
+				hq.settings.HidesLineage = func([]string, string) (bool, error) { return true, nil }
+				hq.restartNode()
+				hq.setBehavior(func(*model.RunScheduled) (time.Duration, model.RunOutcome) {
+					return time.Second, model.NewRunFailure(model.ReasonExitStatus, "secret text")
+				})
+				site.applyJobs(newJob("a", "@hq/public/site"))
+				hq.applyJobs(test.jobs...)
+				want := site.awaitWant(site.createWant("hq/public/site"), api.WantFailed)
+				advanceTime(time.Second)
+				require.NotContains(t, hq.readExportedRequests("site"), "secret")
+				require.Contains(t, want.Message, test.expectedMessage)
+				if test.expectedCause != "" {
+					causeID := regexp.MustCompile(`@cause:[a-z0-9-]+`).FindString(want.Message)
+					require.Contains(t, hq.getWant(causeID).Message, test.expectedCause)
+				}
+				hq.requireIdle()
+			})
+		})
+	}
+}
+
+func TestWantWithARedactedFailureIsRepeatedOnceItsInputIsBuilt(t *testing.T) {
+	runWithFilteredSites(t, func(t *testing.T, hq, site, _ *testRealm) {
+		hq.applyJobs(newJob("public/site", "secret"))
+		site.awaitWant(site.createWant("hq/public/site"), api.WantFailed)
+		hq.restartNode()
+		hq.applyJobs(newJob("secret"))
+		hq.build("hq/secret")
+		hq.requireIdle()
+		require.Equal(t, api.PartitionBuilt, hq.getPartition("hq/public/site").State)
+	})
+}
+
+func TestKnownIssueRecordOfAnExportedPartitionNamesNoHiddenInput(t *testing.T) {
+	runWithFilteredSites(t, func(t *testing.T, hq, site, _ *testRealm) {
+		hq.applyJobs(newJob("public/site", "secret"), newJob("secret"))
+		site.build("hq/public/site")
+		built := call(t, site.store.ReadStream, api.ReadStreamRequest{Stream: model.PartitionStream("hq/public/site"), Backward: true, Limit: 1}).Events[0]
+		require.Equal(t, model.TypePartitionBuilt, built.Type)
+		knownissue.ExpectFailure(t, !strings.Contains(string(built.Data), "hq/secret"), "every release must export the same bytes of a partition's record")
 	})
 }

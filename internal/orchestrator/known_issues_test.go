@@ -1,7 +1,6 @@
 package orchestrator
 
 import (
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -116,14 +115,6 @@ func TestKnownIssueInstanceThatOmittedALostInputDuringACutIsNotUsedAfterIt(t *te
 		advanceTime(time.Minute)
 		current := hq.getPartition("hq/report/1/new")
 		knownissue.ExpectFailure(t, current.State != api.PartitionBuilt || len(current.Inputs) == 1, "only a readable record of an omitted input starts a rebuild")
-	})
-}
-
-func TestKnownIssueFailureOfAWantNamesNoHiddenInput(t *testing.T) {
-	runWithFilteredSites(t, func(t *testing.T, hq, site, _ *testRealm) {
-		hq.applyJobs(newJob("public/site", "secret"))
-		want := site.awaitWant(site.createWant("hq/public/site"), api.WantFailed)
-		knownissue.ExpectFailure(t, !strings.Contains(want.Message, "hq/secret"), "the outcome of a want is sent as the owner has recorded it")
 	})
 }
 

@@ -27,7 +27,7 @@ func (s *Scheduler) evaluateChanges() {
 	for count := 0; s.decidedWants.Len() > 0 && count < maxRoundDecisions; count++ {
 		key := model.Key{Kind: model.KindWant, Name: s.decidedWants.popName()}
 		if want := s.state.Wants[key.Name]; want != nil && !s.isDelayed(key) {
-			s.addDecision(key).EndWant(want.ID, *want.Outcome)
+			s.endWant(s.addDecision(key), want, *want.Outcome)
 		}
 	}
 	s.budget = roundBudget

@@ -79,7 +79,7 @@ func (s *Scheduler) markRecursiveInput(input *vertex, isRecursive bool) {
 }
 
 func (s *Scheduler) failCycle(name string, cycle []string) {
-	s.failWants(name, "dependency cycle: %s -> %s", strings.Join(cycle, " -> "), cycle[0])
+	s.failWants(name, cycleMessagePrefix+"%s -> %s", strings.Join(cycle, " -> "), cycle[0])
 }
 
 // setMissing replaces the edges from parent by edges to names, which are sorted.

@@ -209,7 +209,7 @@ func (s *Scheduler) endWantsBefore(name string, position api.Position, outcome m
 	wants := s.state.Targets[name].Wants
 	for _, want := range wants[:min(len(wants), maxRoundDecisions)] {
 		if want.Position < position {
-			s.addJobDecision(newPartitionKey(name)).EndWant(want.ID, outcome)
+			s.endWant(s.addJobDecision(newPartitionKey(name)), want, outcome)
 		}
 	}
 }
