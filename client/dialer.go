@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/kolvana/realmlog/api"
@@ -68,11 +69,11 @@ func parseEndpoint(endpoint string) (*url.URL, error) {
 	return parsed, nil
 }
 
-func (d dialer) buildSecurityOptions() []grpc.DialOption {
+func (d dialer) buildSecurityOptions(newCredentials func(*tls.Config) credentials.TransportCredentials) []grpc.DialOption {
 	if d.tlsConfig == nil {
 		return []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}
 	}
-	options := []grpc.DialOption{grpc.WithTransportCredentials(newRenewingCredentials(d.tlsConfig))}
+	options := []grpc.DialOption{grpc.WithTransportCredentials(newCredentials(d.tlsConfig))}
 	if d.authorization != "" {
 		options = append(options, grpc.WithPerRPCCredentials(d))
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"google.golang.org/grpc/credentials"
+
 	"github.com/kolvana/realmlog/api"
 	pb "github.com/kolvana/realmlog/api/realmlogv1"
 	"github.com/kolvana/realmlog/internal/protoconv"
@@ -22,13 +24,22 @@ func (c *Client) runLongCall(ctx context.Context, kind callKind, call func(conte
 	if err != nil {
 		return err
 	}
-	return session.runLongCall(ctx, kind, call)
+	return c.runLongCallOn(ctx, session, kind, call)
 }
 
-func (s *session) runLongCall(ctx context.Context, kind callKind, call func(context.Context, pb.MaintenanceClient) error) error {
+func (c *Client) runLongCallOn(ctx context.Context, s *session, kind callKind, call func(context.Context, pb.MaintenanceClient) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	err := call(ctx, pb.NewMaintenanceClient(s.node.connection))
+	connection := s.node.connection
+	// A certificate renewal closes the shared connection, and call cannot resume. The node checks the certificate's expiry only at the start of call.
+	if canRenewCertificate(s.node.dialer.tlsConfig) {
+		if connection, err = s.node.newConnection(credentials.NewTLS); err != nil {
+			return s.describeFailure(api.CodeUnavailable, err)
+		}
+		defer connection.Close()
+		defer context.AfterFunc(c.router.ctx, cancel)()
+	}
+	err = call(ctx, pb.NewMaintenanceClient(connection))
 	if _, isLocal := errors.AsType[*api.Error](err); err == nil || isLocal {
 		return err
 	}
@@ -77,12 +88,12 @@ func (c *Client) Backup(ctx context.Context, request api.BackupRequest, output i
 	if err != nil {
 		return err
 	}
-	err = session.runLongCall(ctx, readCall, download)
+	err = c.runLongCallOn(ctx, session, readCall, download)
 	if hasOutput || api.CodeOf(err) != api.CodeUnavailable {
 		return err
 	}
 	if fallback := c.router.fallbacks.Load().openSession(ctx, session.node); fallback != nil {
-		return fallback.runLongCall(ctx, readCall, download)
+		return c.runLongCallOn(ctx, fallback, readCall, download)
 	}
 	return err
 }

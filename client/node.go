@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 
@@ -50,7 +52,13 @@ func newNode(address string, dialer dialer, isEndpoint bool) (*node, error) {
 	n := &node{address: address, dialer: dialer}
 	n.mayBeHTTP.Store(isEndpoint)
 	var err error
-	n.connection, err = grpc.NewClient("passthrough:///"+address, append(dialer.buildSecurityOptions(),
+	n.connection, err = n.newConnection(newRenewingCredentials)
+	return n, err
+}
+
+// newConnection returns a connection that dials at its first call. With TLS, it uses the result of newCredentials.
+func (n *node) newConnection(newCredentials func(*tls.Config) credentials.TransportCredentials) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+n.address, append(n.dialer.buildSecurityOptions(newCredentials),
 		grpc.WithContextDialer(n.dial),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(protoconv.Codec{}), grpc.MaxCallRecvMsgSize(protoconv.MaxResponseBytes)),
 		grpc.WithStaticStreamWindowSize(receiveWindowBytes),
@@ -66,7 +74,6 @@ func newNode(address string, dialer dialer, isEndpoint bool) (*node, error) {
 			MinConnectTimeout: surveyTimeout,
 		}),
 	)...)
-	return n, err
 }
 
 func (n *node) dial(ctx context.Context, address string) (net.Conn, error) {

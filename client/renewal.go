@@ -16,10 +16,15 @@ const minRenewalCheckInterval = 100 * time.Millisecond
 // newRenewingCredentials is credentials.NewTLS. A node refuses the calls of a connection once its certificate has expired, so each
 // connection calls config.GetClientCertificate whenever half of the remaining validity has passed, and closes if the result lasts longer.
 func newRenewingCredentials(config *tls.Config) credentials.TransportCredentials {
-	if config.GetClientCertificate == nil {
+	if !canRenewCertificate(config) {
 		return credentials.NewTLS(config)
 	}
 	return renewingCredentials{TransportCredentials: credentials.NewTLS(config), config: config}
+}
+
+// canRenewCertificate accepts a nil config.
+func canRenewCertificate(config *tls.Config) bool {
+	return config != nil && config.GetClientCertificate != nil
 }
 
 type renewingCredentials struct {

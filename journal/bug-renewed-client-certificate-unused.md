@@ -12,4 +12,14 @@ An independent model tester saw it. When the old certificate expired, a worker f
 
 **Test.** `TestConnectedClientContinuesWithItsRenewedCertificate` failed before.
 
-**Cost.** One reconnection per renewal. It fails a backup that is running then, with an error, as a second tester showed; that backup would have finished before. A client whose clock is behind by more than the remaining validity at the renewal still fails.
+**Cost.** One reconnection per renewal. A client whose clock is behind by more than the remaining validity at the renewal still fails.
+
+## Regression: a renewal aborted a running backup
+
+A second tester showed it. The connection closed under every call, and a backup, a restore or a verification cannot resume.
+
+Each of those now opens a connection of its own, which no renewal closes. That costs one handshake per call, only with `GetClientCertificate`.
+`TestBackupEndsWithItsClientButNotAtACertificateRenewal` failed before.
+
+Not chosen: delaying the close during such a call, because the client's other calls would be refused after the expiry. Draining the old connection instead of closing it
+would keep appends and subscriptions on the old certificate without limit.

@@ -1,12 +1,19 @@
 package security_test
 
 import (
+	"bytes"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/auth/certs"
 	"github.com/kolvana/realmlog/internal/auth/login"
 	"github.com/kolvana/realmlog/test/harness"
 )
@@ -26,4 +33,54 @@ func TestConnectedClientContinuesWithItsRenewedCertificate(t *testing.T) {
 		require.NoError(t, f.appendEvent(store, "hq/readings"))
 		require.NoError(t, extractError(store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/readings", Limit: 1})))
 	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (w writerFunc) Write(data []byte) (int, error) { return w(data) }
+
+// connectExpiringAdmin returns a client that takes its valid certificate to end at expiry, until isRenewed is set.
+func (f fixture) connectExpiringAdmin(expiry time.Time, isRenewed *atomic.Bool) *client.Client {
+	settings := f.Certificates().AdminLogin()
+	ca, err := certs.ReadCertificate(settings.CA)
+	require.NoError(f.t, err)
+	f.runCert("client", "admin", "--realm", "hq")
+	identity := login.Settings{Identity: login.Identity{Certificate: f.locateCertificate("hq", "client-admin")}}
+	config := &tls.Config{RootCAs: x509.NewCertPool(), GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		pair, err := tls.LoadX509KeyPair(identity.Certificate, identity.ResolveKey())
+		if err == nil && !isRenewed.Load() {
+			pair.Leaf.NotAfter = expiry
+		}
+		return &pair, err
+	}}
+	config.RootCAs.AddCert(ca)
+	store, err := client.New(client.Config{Endpoints: f.Realm("hq").Endpoints(), TLS: config})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = store.Close() })
+	return store
+}
+
+func TestBackupEndsWithItsClientButNotAtACertificateRenewal(t *testing.T) {
+	// The backup exceeds the receive window, so the node is still sending during the first write.
+	const eventCount, eventBytes = 48, 256 << 10
+	f := startFleet(t, harness.Options{})
+	writer := f.NewClient("hq")
+	for range eventCount {
+		request := newAppend("hq/camera", "Image")
+		request.Events[0].Data = make([]byte, eventBytes)
+		_, _ = rand.Read(request.Events[0].Data)
+		require.NoError(t, extractError(writer.Append(t.Context(), request)))
+	}
+	var isRenewed atomic.Bool
+	var output bytes.Buffer
+	expiry := time.Now().Add(3 * time.Second)
+	store := f.connectExpiringAdmin(expiry, &isRenewed)
+	require.NoError(t, store.Backup(t.Context(), api.BackupRequest{}, writerFunc(func(data []byte) (int, error) {
+		isRenewed.Store(true)
+		time.Sleep(time.Until(expiry))
+		return output.Write(data)
+	})))
+	require.Greater(t, output.Len(), eventCount*eventBytes)
+
+	require.Error(t, store.Backup(t.Context(), api.BackupRequest{}, writerFunc(func(data []byte) (int, error) { return len(data), store.Close() })))
 }
