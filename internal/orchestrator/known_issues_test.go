@@ -40,32 +40,6 @@ func TestKnownIssueCutOffSiteUsesNothingThatItsTaintReachesThroughAnUnreportedAn
 	})
 }
 
-func TestKnownIssueReportThatWasBuiltDuringARetirementIsRebuiltAfterItsUndo(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		hq, retired := startRealm(t, "hq"), startRealm(t, "site-2")
-		store := &retiredMirrorStore{Store: hq.store, realm: "site-2"}
-		hq.settings.Store = closedSiteStore{store}
-		hq.restartNode()
-		for _, realm := range []*testRealm{site, retired} {
-			linkRealms(hq, realm)
-			realm.applyJobs(newJob("forecast"))
-			realm.startWorker("w", 1)
-			realm.build(realm.store.Realm + "/forecast")
-		}
-		report := newJob("report")
-		report.OptionalInputs, report.OptionalAfter = []string{"@site*/forecast"}, api.Duration(time.Second)
-		hq.applyJobs(report)
-		hq.startWorker("w", 1)
-		store.isRetired.Store(true)
-		advanceTime(time.Second)
-		hq.build("hq/report")
-		store.isRetired.Store(false)
-		advanceTime(time.Minute)
-		hq.build("hq/report")
-		knownissue.ExpectFailure(t, len(hq.getPartition("hq/report").Inputs) == 2, "a pattern does not match a retired realm, so the report has no omitted input to watch")
-	})
-}
-
 func TestKnownIssueLargeOutputThatAnotherRealmMissesIsRebuilt(t *testing.T) {
 	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
 		site.applyJobs(newJob("large"))

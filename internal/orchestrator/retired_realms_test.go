@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -101,5 +102,75 @@ func TestBackfillsForARetiredRealmFail(t *testing.T) {
 		isLinkUp.Store(true)
 		advanceTime(5 * time.Second)
 		require.Empty(t, call(t, site.ListBackfills, api.BuildListRequest{State: api.StateActive}).Backfills)
+	})
+}
+
+// runWithReportOfTwoSites lets hq build report/{n} from the optional forecasts of site and site-2, which can be retired.
+func runWithReportOfTwoSites(t *testing.T, test func(t *testing.T, hq *testRealm, setRetired func(bool))) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, retired := startRealm(t, "hq"), startRealm(t, "site-2")
+		store := &retiredMirrorStore{Store: hq.store, realm: "site-2"}
+		hq.settings.Store = closedSiteStore{store}
+		hq.restartNode()
+		report := newJob("report/{n}")
+		report.OptionalInputs, report.OptionalAfter = []string{"@site*/forecast/{n}"}, api.Duration(time.Minute)
+		hq.applyJobs(report, newJob("required/{n}", "@site*/forecast/{n}"), newJob("summary/{n}", "report/{n}"), newJob("single/{n}", "@site/forecast/{n}"))
+		hq.startWorker("w", 8)
+		site.applyJobs(newJob("forecast/{n}"))
+		site.startWorker("w", 8)
+		linkRealms(hq, site)
+		advanceTime(time.Second)
+		hq.build("hq/report/before-mirror")
+		retired.applyJobs(newJob("forecast/{n}"))
+		retired.startWorker("w", 8)
+		linkRealms(hq, retired)
+		advanceTime(time.Second)
+		test(t, hq, func(isRetired bool) {
+			store.isRetired.Store(isRetired)
+			advanceTime(time.Second)
+		})
+		hq.requireIdle()
+		hq.requireRunCount("hq/report/before-mirror", 1)
+	})
+}
+
+func TestReportThatWasBuiltDuringARetirementIsRebuiltAfterItsUndo(t *testing.T) {
+	runWithReportOfTwoSites(t, func(t *testing.T, hq *testRealm, setRetired func(bool)) {
+		hq.build("hq/report/before")
+		setRetired(true)
+		for _, name := range []string{"hq/summary/1", "hq/required/1", "hq/single/1"} {
+			hq.build(name)
+		}
+		hq.setJobDuration(20 * time.Second)
+		hq.createWant("hq/report/running")
+		advanceTime(5 * time.Second)
+		hq.setJobDuration(time.Second)
+		setRetired(false)
+		hq.build("hq/summary/1")
+		require.Len(t, hq.getPartition("hq/report/1").Inputs, 2)
+		hq.requireIdle()
+		hq.restartNode()
+		hq.requireIdle()
+		for _, name := range []string{"hq/required/1", "hq/report/running"} {
+			require.Len(t, hq.getPartition(name).Inputs, 2, name)
+		}
+		for name, expected := range map[string]int{"report/before": 1, "single/1": 1, "report/1": 2, "summary/1": 2, "required/1": 2, "report/running": 2} {
+			hq.requireRunCount("hq/"+name, expected)
+		}
+	})
+}
+
+func TestUndoOfARetirementWithoutALeaderRebuildsEveryReport(t *testing.T) {
+	runWithReportOfTwoSites(t, func(t *testing.T, hq *testRealm, setRetired func(bool)) {
+		setRetired(true)
+		id := call(t, hq.CreateBackfill, api.CreateBackfillRequest{Partition: "hq/report/{1..300}"}).ID
+		require.Equal(t, api.BackfillSucceeded, call(t, hq.GetBackfill, api.GetRequest{ID: id, Wait: true}).State)
+		hq.stopNode()
+		setRetired(false)
+		hq.startNode()
+		advanceTime(3 * time.Minute)
+		for index := 1; index <= 300; index++ {
+			require.Len(t, hq.getPartition(fmt.Sprint("hq/report/", index)).Inputs, 2, index)
+		}
 	})
 }

@@ -72,6 +72,11 @@ func hasRealmPattern(template string) bool {
 	return strings.HasPrefix(template, "@") && strings.ContainsAny(partition.Realm(template), "*?[")
 }
 
+// HasRealmPattern reports whether a required or optional input matches realms by a pattern.
+func (s *Spec) HasRealmPattern() bool {
+	return slices.ContainsFunc(s.Inputs, hasRealmPattern) || slices.ContainsFunc(s.OptionalInputs, hasRealmPattern)
+}
+
 // ListInputTemplates returns the required and the optional inputs.
 func (s *Spec) ListInputTemplates() []string { return slices.Concat(s.Inputs, s.OptionalInputs) }
 

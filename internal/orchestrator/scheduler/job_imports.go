@@ -155,7 +155,7 @@ func (s *Scheduler) setTopology(topology model.Topology) {
 		clear(s.comparedCatalogs)
 	}
 	if !slices.Equal(topology.Closed, s.topology.Closed) || !maps.EqualFunc(topology.Statuses, s.topology.Statuses, func(current, previous api.MirrorStatus) bool { return current.Retired == previous.Retired }) {
-		s.hasJobChange, s.retiredBackfills = true, backfillScan{}
+		s.hasJobChange, s.retiredBackfills, s.retirementScan = true, backfillScan{}, retirementScan{}
 	}
 	s.topology = topology
 }

@@ -178,6 +178,8 @@ type plan struct {
 	retiredInputs map[api.Instance]bool
 	// retiredBackfills starts again when a realm is closed.
 	retiredBackfills backfillScan
+	// retirementScan starts again when the mirrored or retired realms change.
+	retirementScan retirementScan
 	// remoteDeadlines has the IDs of the wants with a TTL for other realms' partitions.
 	remoteDeadlines keyedHeap[time.Time]
 	// loggedTaintConflict is the last repeated conflict of a taint that was logged.

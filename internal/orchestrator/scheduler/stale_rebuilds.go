@@ -57,6 +57,9 @@ func (s *Scheduler) planStaleInstances(isPollDue bool) {
 		s.isSearchDue = false
 		s.attemptStep(staleSearchKey, s.searchStaleInstances)
 	}
+	if !s.retirementScan.isComplete && !s.isSearchSuspended() {
+		s.attemptStep(retirementScanKey, s.advanceRetirementScan)
+	}
 	if isPollDue && len(s.state.InputWatches) > 0 {
 		s.attemptStep(inputWatchKey, s.checkInputWatches)
 	}
