@@ -269,13 +269,14 @@ func (c *Consumer) buildInitialSave() savedCursor {
 	return initial
 }
 
-// ReadPages is api.ReplayPages from the cursor that OpenConsumer loaded. It also
+// ReadPages is api.ReplayPages from the cursor that OpenConsumer loaded, in each call. Calls must not overlap. It also
 // ends if the cursor can no longer be saved, and before the first event at or after Filter.Until.
 func (c *Consumer) ReadPages(ctx context.Context) iter.Seq2[api.EventPage, error] {
 	return func(yield func(api.EventPage, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(c.saving, cancel)()
+		c.tracker.restartReplay(c.acknowledged.Load())
 		// In a filtered copy, a newly exported event can follow later ones. The node would skip those, and so would the cursor.
 		request, until := c.request, c.request.Filter.Until
 		request.Filter.Until = time.Time{}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,20 @@ type tokenTracker struct {
 	history.Tracker
 	// isIncomplete is true once a node of format version 1, which reports no histories, has answered.
 	isIncomplete bool
+	// start is the token at which each replay begins.
+	start history.Token
+	// earlierToken resumes after earlierEvent, which is the last acknowledged event of an earlier replay.
+	earlierEvent processedEvent
+	earlierToken api.Token
+}
+
+// restartReplay discards the pages of the previous replay. Its unacknowledged events would otherwise count as predecessors of those of the next one.
+func (t *tokenTracker) restartReplay(acknowledged *processedEvent) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.earlierEvent, t.earlierToken = *acknowledged, t.findToken(acknowledged)
+	t.Tracker = history.Tracker{Token: t.start}
+	t.Token.Points = slices.Clone(t.start.Points)
 }
 
 func (t *tokenTracker) addPage(page *api.EventPage) {
@@ -31,6 +46,14 @@ func (t *tokenTracker) addPage(page *api.EventPage) {
 func (t *tokenTracker) encodeThrough(processed *processedEvent) api.Token {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.findToken(processed)
+}
+
+// findToken is encodeThrough for a caller that holds the mutex.
+func (t *tokenTracker) findToken(processed *processedEvent) api.Token {
+	if *processed == t.earlierEvent && t.earlierToken != "" {
+		return t.earlierToken
+	}
 	return t.EncodeThrough(processed.Cursor, processed.history, processed.position)
 }
 
@@ -101,14 +124,14 @@ func (c *Consumer) loadStartToken(ctx context.Context) error {
 		request.Wait, request.MinPosition, request.Filter.Until = false, 0, time.Unix(-1, 0)
 		page, err := c.store.ReadEvents(ctx, request)
 		if err == nil {
-			c.tracker.Token, err = history.DecodeToken(page.Token)
+			c.tracker.start, err = history.DecodeToken(page.Token)
 		}
 		if err != nil {
 			return err
 		}
 		c.tracker.isIncomplete = page.Token == ""
 	}
-	c.tracker.Token.Realm = c.request.Realm
+	c.tracker.start.Realm = c.request.Realm
 	return nil
 }
 
