@@ -58,13 +58,17 @@ func runForEachShardKey(t *testing.T, test func(t *testing.T, f *fixture)) {
 	for _, key := range []api.ShardKey{api.ShardByOrigin, api.ShardByStream} {
 		t.Run(string(key), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				f := &fixture{t: t, hq: &clockedStore{Store: buildtest.NewStore(t, "hq", time.Now)}, options: Options{GroupSettings: api.GroupSettings{ShardBy: key}, Wait: true}}
-				f.addSites(5)
-				test(t, f)
-			})
+			runWithShardKey(t, key, test)
 		})
 	}
+}
+
+func runWithShardKey(t *testing.T, key api.ShardKey, test func(t *testing.T, f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, hq: &clockedStore{Store: buildtest.NewStore(t, "hq", time.Now)}, options: Options{GroupSettings: api.GroupSettings{ShardBy: key}, Wait: true}}
+		f.addSites(5)
+		test(t, f)
+	})
 }
 
 func (f *fixture) addSites(count int) {

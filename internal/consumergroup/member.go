@@ -69,7 +69,7 @@ type Member struct {
 	cancelLifetime context.CancelCauseFunc
 	reporter       sync.WaitGroup
 	reportNeeded   chan struct{}
-	// changed reports a change of session or leaseExpiry.
+	// changed reports a change of session or leaseExpiry, and the first acknowledgement of a session.
 	changed notify.Broadcaster
 
 	mutex       sync.Mutex
@@ -78,6 +78,19 @@ type Member struct {
 	// joinHistory is the result of History. With isHistoryInUse the application keeps it, so it must not change.
 	joinHistory    api.HistoryID
 	isHistoryInUse bool
+	// lastAcknowledged outlasts a session, because the application may repeat that call of Acknowledge in the next one.
+	lastAcknowledged eventKey
+}
+
+// eventKey identifies a delivered event.
+type eventKey struct {
+	Cursor   api.Cursor
+	History  api.HistoryID
+	Position api.Position
+}
+
+func newEventKey(event *api.Event) eventKey {
+	return eventKey{event.Cursor, event.History, event.Position}
 }
 
 // session is the time in which the shards of a member do not change. Member.mutex guards the fields from isStarted on.
@@ -96,8 +109,9 @@ type session struct {
 	lastToken                 api.Token
 	skipCount, savedSkipCount int
 	delivered, saved          api.Cursor
-	// acknowledged has only Cursor, History and Position.
-	acknowledged api.Event
+	acknowledged              eventKey
+	// hasRedelivered is true if the session has delivered Member.lastAcknowledged as its first event.
+	hasRedelivered bool
 }
 
 func (s *session) isAcknowledged() bool { return s.acknowledged.Cursor == s.delivered }
@@ -208,19 +222,22 @@ func (m *Member) deliverSession(ctx context.Context, current *session, yield fun
 	if len(opened.indexes) > 0 {
 		var eventCount uint64
 		for page, err := range api.ReplayPages(ctx, m.store, opened.request) {
+			start := opened.request.Token
 			if err == nil {
 				err = opened.selectEvents(ctx, m.store, &page)
 			}
 			if err != nil {
 				return false, err
 			}
-			if err := m.changed.WaitUntil(ctx, func() bool { return m.admitPage(current, &page, opened.skipCount) }); err != nil {
-				return false, err
+			for _, part := range m.splitAtRedelivery(current, page, start) {
+				if err := m.changed.WaitUntil(ctx, func() bool { return m.admitPage(current, &part, opened.skipCount) }); err != nil {
+					return false, err
+				}
+				if len(part.Events) > 0 && !yield(Page{part.Events, eventCount == 0, part.Token, opened}, nil) {
+					return true, nil
+				}
+				eventCount += uint64(len(part.Events))
 			}
-			if len(page.Events) > 0 && !yield(Page{page.Events, eventCount == 0, page.Token, opened}, nil) {
-				return true, nil
-			}
-			eventCount += uint64(len(page.Events))
 		}
 	}
 	if !m.options.Wait && !current.state.mayGainShards(m.id) {
@@ -230,7 +247,22 @@ func (m *Member) deliverSession(ctx context.Context, current *session, yield fun
 	return false, nil
 }
 
-// admitPage records the delivery of page, unless the session has stopped or the lease must be renewed first.
+// splitAtRedelivery divides page, which follows the token start, before the last acknowledged event of an earlier session. A repetition of that
+// acknowledgement equals the one of the redelivery, so admitPage withholds that event while it would cover unprocessed predecessors.
+func (m *Member) splitAtRedelivery(current *session, page api.EventPage, start api.Token) []api.EventPage {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index := 1; index < len(page.Events) && current.acknowledged.Cursor == 0; index++ {
+		if newEventKey(&page.Events[index]) == m.lastAcknowledged {
+			rest := page
+			rest.Events = page.Events[index:]
+			return []api.EventPage{truncatePage(page, start, index), rest}
+		}
+	}
+	return []api.EventPage{page}
+}
+
+// admitPage records the delivery of page, unless the session has stopped, or a renewal of the lease or an acknowledgement must come first.
 func (m *Member) admitPage(current *session, page *api.EventPage, skipCount int) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -238,6 +270,10 @@ func (m *Member) admitPage(current *session, page *api.EventPage, skipCount int)
 		return false
 	}
 	if len(page.Events) > 0 {
+		isRedelivery := newEventKey(&page.Events[0]) == m.lastAcknowledged
+		if isRedelivery && !current.isAcknowledged() {
+			return false
+		}
 		// The monotonic clock does not count a suspension of the host.
 		now := time.Now()
 		current.isAwaitingLease = !now.Before(m.leaseExpiry) || !now.Round(0).Before(m.leaseExpiry)
@@ -246,6 +282,7 @@ func (m *Member) admitPage(current *session, page *api.EventPage, skipCount int)
 			return false
 		}
 		current.tracker.AddPage(page)
+		current.hasRedelivered = current.hasRedelivered || isRedelivery
 		current.delivered = page.Events[len(page.Events)-1].Cursor
 	}
 	current.lastToken, current.skipCount = page.Token, skipCount
@@ -253,13 +290,20 @@ func (m *Member) admitPage(current *session, page *api.EventPage, skipCount int)
 }
 
 // Acknowledge records that event, and every event that the member received before it, has been processed.
-// Calls must be in the order of delivery, from any goroutine. It does not wait for the save.
+// Calls must be in the order of delivery, from any goroutine, and the last one may be repeated. It does not wait for the save.
 func (m *Member) Acknowledge(event api.Event) {
+	key, isFirstOfSession := newEventKey(&event), false
 	m.updateSession(func() {
-		if current := m.session; current.acknowledged.Cursor < event.Cursor && event.Cursor <= current.delivered {
-			current.acknowledged = api.Event{Cursor: event.Cursor, History: event.History, Position: event.Position}
+		current := m.session
+		isRepetition := key == m.lastAcknowledged && !current.hasRedelivered
+		if !isRepetition && current.acknowledged.Cursor < key.Cursor && key.Cursor <= current.delivered {
+			isFirstOfSession = current.acknowledged.Cursor == 0
+			current.acknowledged, m.lastAcknowledged = key, key
 		}
 	})
+	if isFirstOfSession {
+		m.changed.Broadcast()
+	}
 }
 
 // Close saves the acknowledged progress and leaves the group. Other members get the unacknowledged events.

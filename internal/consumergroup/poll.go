@@ -111,7 +111,7 @@ func (p Poller) readShards(ctx context.Context, g *group, limit int, deadline ti
 	start := g.state
 	opened := newReader(&start, start.listShards(p.MemberID))
 	opened.request.Limit, opened.streamLimit = max(limit, probePageEvents), g.findStreamLimit(&start)
-	tracker := history.Tracker{Token: decodeToken(opened.request.Token)}
+	startToken := opened.request.Token
 	err = opened.checkStarts(ctx, p.Store)
 	for isDone := false; err == nil && !isDone; {
 		if err = g.detectFailures(ctx, p.MemberID); err != nil {
@@ -132,9 +132,7 @@ func (p Poller) readShards(ctx context.Context, g *group, limit int, deadline ti
 		isDone = len(page.Events) > 0 || page.End && !time.Now().Before(deadline) || !g.state.continuesShards(&start, p.MemberID)
 	}
 	if len(page.Events) > limit {
-		tracker.AddPage(&page)
-		last := &page.Events[limit-1]
-		page.Events, page.Token = page.Events[:limit], tracker.EncodeThrough(last.Cursor, last.History, last.Position)
+		page = truncatePage(page, startToken, limit)
 	}
 	return page, err
 }

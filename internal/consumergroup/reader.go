@@ -172,6 +172,14 @@ func (r *reader) findPending(ctx context.Context, store api.Store) (api.EventPag
 	return api.EventPage{End: true}, nil
 }
 
+// truncatePage returns the first eventCount events of page, which follows the token start, with the token that resumes after them.
+func truncatePage(page api.EventPage, start api.Token, eventCount int) api.EventPage {
+	tracker, last := history.Tracker{Token: decodeToken(start)}, &page.Events[eventCount-1]
+	tracker.AddPage(&page)
+	page.Events, page.Token = page.Events[:eventCount:eventCount], tracker.EncodeThrough(last.Cursor, last.History, last.Position)
+	return page
+}
+
 // isCaughtUp reports whether a result of findPending shows that no event is pending.
 func isCaughtUp(found *api.EventPage) bool { return found.End && len(found.Events) == 0 }
 
