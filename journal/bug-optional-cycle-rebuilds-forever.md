@@ -1,10 +1,17 @@
-# A cycle across realms through an optional input is rebuilt without end
+# A cycle across realms through an optional input was rebuilt without end
 
-**Open.** An independent model tester found it. `hq/model` has the optional input `site-01/plan`, which needs `hq/score`, which needs `hq/model`. After one want, all three were rebuilt about once a second.
+An independent model tester found it. `hq/model` has the optional input `site-01/plan`, which needs `hq/score`, which needs `hq/model`. After one want, all three were rebuilt about once a second.
 
-**Cause, by reading.** The model is built without the plan, and `requestOmittedInputs` wants the plan without ancestors, so no realm sees the cycle.
+**Cause.** The model is built without the plan, and `requestOmittedInputs` wants the plan without ancestors, so no realm sees the cycle.
 The plan's arrival makes the model stale, the taint reaches the plan, and the rebuild omits it again.
 
-**Not built yet.** `checkInputWatch` could ignore an input whose recorded lineage contains the watching instance. That needs a bounded search, and a way to end the watch so that the search is not repeated at each poll.
+**Fix.** An arrival does not count if the input's lineage has read or omitted the watching partition. The result is cached by run, and logged.
+An input's first run is not searched, so an ordinary arrival costs no read, and a cycle ends after one rebuild. The watch stays, so the input is used once it is rebuilt without the cycle.
 
-**Test.** `TestKnownIssueCycleAcrossRealmsThroughAnOptionalInputEnds`.
+**Wrong guess.** Searching only the inputs that were read left two partitions that are optional for each other: both omitted the other, arrived, and were rebuilt at the same time, 160 runs a minute.
+
+**Rejected without being built.** Failing the rebuild by the recorded lineage, because that lineage outlasts the correction of the job file.
+
+**Tests.** `TestCycleAcrossRealmsThroughAnOptionalInputEnds` and `TestCycleOfTwoOptionalInputsEnds`.
+
+**Cost.** The arrival of a rebuilt input reads up to 1,000 ancestors. A cycle beyond that, or through a realm that is not mirrored, is not found.

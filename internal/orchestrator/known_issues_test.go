@@ -112,27 +112,3 @@ func TestKnownIssueConsumerOfAnEarlyInstanceThatWasBuiltBeforeItsTickIsRebuilt(t
 		knownissue.ExpectFailure(t, hq.getPartition(name).State == api.PartitionBuilt, "no run of the partition has served the want of its tick")
 	})
 }
-
-func TestKnownIssueCycleAcrossRealmsThroughAnOptionalInputEnds(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
-		hq := startRealm(t, "hq")
-		hq.startWorker("w", 1)
-		site.startWorker("w", 1)
-		linkRealms(hq, site)
-		forecast := newJob("forecast")
-		forecast.OptionalInputs, forecast.OptionalAfter = []string{"@site/plan"}, api.Duration(time.Second)
-		hq.applyJobs(forecast, newJob("score", "forecast"))
-		site.applyJobs(newJob("plan", "@hq/score"))
-		var runCount atomic.Int64
-		hq.setBehavior(func(*model.RunScheduled) (time.Duration, model.RunOutcome) {
-			runCount.Add(1)
-			return time.Second, success
-		})
-		advanceTime(time.Second)
-		hq.createWant("hq/forecast")
-		advanceTime(time.Minute)
-		earlierCount := runCount.Load()
-		advanceTime(time.Minute)
-		knownissue.ExpectFailure(t, runCount.Load() == earlierCount, "the arrival of the input rebuilds its own ancestor, which omits it again")
-	})
-}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 
@@ -8,8 +9,17 @@ import (
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
-// maxPollWatchReads bounds the inputs that one poll reads, apart from those of its last watch.
-const maxPollWatchReads = 128
+const (
+	// maxPollWatchReads bounds the partitions that one poll reads, apart from those of its last watch.
+	maxPollWatchReads = 128
+	// firstBuiltVersion is the version of a partition's stream after a successful first run.
+	firstBuiltVersion = 1
+	// maxCyclicInputs bounds the cached results of isBuiltFromConsumer.
+	maxCyclicInputs = 16_384
+)
+
+// cyclicInput names the run of an optional input of consumer, which was built from consumer.
+type cyclicInput struct{ consumer, runID string }
 
 var inputWatchKey = model.Key{Kind: model.KindStale, Name: "inputs"}
 
@@ -19,11 +29,11 @@ func (s *Scheduler) checkInputWatches() error {
 		s.uncheckedWatches = slices.Sorted(maps.Keys(s.state.InputWatches))
 	}
 	decision := s.newDecision(inputWatchKey)
-	for readCount := 0; len(s.uncheckedWatches) > 0 && readCount < maxPollWatchReads; {
+	for s.watchReadCount = 0; len(s.uncheckedWatches) > 0 && s.watchReadCount < maxPollWatchReads; {
 		name := s.uncheckedWatches[0]
 		s.uncheckedWatches = s.uncheckedWatches[1:]
 		if watch := s.state.InputWatches[name]; watch != nil && (watch.RunID != "" || s.state.Targets[name] == nil) {
-			readCount += len(watch.Inputs)
+			s.watchReadCount += len(watch.Inputs)
 			if err := s.checkInputWatch(decision.Batch, name, watch); err != nil {
 				return err
 			}
@@ -47,6 +57,11 @@ func (s *Scheduler) checkInputWatch(batch *model.Batch, name string, watch *mode
 		if err != nil {
 			return err
 		}
+		if !isBlocked && watch.RunID != "" && len(built) == 0 {
+			if isBlocked, err = s.isBuiltFromConsumer(input, head, name); err != nil {
+				return err
+			}
+		}
 		if !isBlocked {
 			built = append(built, input)
 		}
@@ -60,4 +75,27 @@ func (s *Scheduler) checkInputWatch(batch *model.Batch, name string, watch *mode
 		return s.markStale(batch, name, model.PartitionStale{RunID: watch.RunID, Reason: reason, Immediate: len(built) == len(watch.Inputs)})
 	}
 	return nil
+}
+
+// isBuiltFromConsumer reports whether the lineage of the optional input with head has read or omitted the partition consumer.
+// A rebuild of consumer would then replace the input and omit it again, without end. A cycle rebuilds the input, so its first run is not searched.
+func (s *Scheduler) isBuiltFromConsumer(input string, head model.PartitionHead, consumer string) (isCyclic bool, _ error) {
+	key := cyclicInput{consumer, head.RunID}
+	if head.Version <= firstBuiltVersion || s.cyclicInputs[key] {
+		return s.cyclicInputs[key], nil
+	}
+	err := s.visitLineage([]string{input}, func(_ string, ancestor model.PartitionHead) error {
+		s.watchReadCount++
+		isCyclic = isCyclic || slices.Contains(ancestor.OmittedInputs, consumer) ||
+			slices.ContainsFunc(ancestor.Inputs, func(instance api.Instance) bool { return instance.Partition == consumer })
+		return nil
+	})
+	if isCyclic {
+		if len(s.cyclicInputs) >= maxCyclicInputs {
+			clear(s.cyclicInputs)
+		}
+		s.cyclicInputs[key] = true
+		slog.Warn("dependency cycle: an optional input stays omitted because it is built from its consumer", "partition", consumer, "input", input)
+	}
+	return isCyclic, err
 }

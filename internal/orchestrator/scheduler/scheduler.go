@@ -196,6 +196,9 @@ type plan struct {
 	// jobsWithInvalidTimes have had an event without their time_field logged.
 	jobsWithInvalidTimes map[string]bool
 	uncheckedWatches     []string
+	// watchReadCount counts the partitions that checkInputWatches has read in this poll.
+	watchReadCount int
+	cyclicInputs   map[cyclicInput]bool
 }
 
 // retry counts the consecutive failures of a key until the monotonic time resetAt.
@@ -357,6 +360,7 @@ func (s *Scheduler) resetPlan(now time.Duration) {
 
 		jobsWithInvalidTimes: make(map[string]bool),
 		unsearchedJobs:       make(map[string]api.Position),
+		cyclicInputs:         make(map[cyclicInput]bool),
 	}
 	s.markAllDirty()
 }
