@@ -46,6 +46,8 @@ type Source struct {
 	jobPattern string
 	// scheduledJob is set if pathTemplate is that of its schedule.
 	scheduledJob *Spec
+	// periodJob is set if pathTemplate is explicit, and the job has a schedule.
+	periodJob *Spec
 	// timeVariable is set if the schedule has constants for its unit, as in "%Y-%m-%dT{06..18}". timeTemplate is its format.
 	timeVariable, timeTemplate string
 	// constantUnits are those of the path of scheduledJob.
@@ -96,6 +98,9 @@ func (s *Source) compilePathTemplate(spec *Spec) error {
 	switch {
 	case s.Partition != "":
 		s.pathTemplate = s.Partition
+		if spec.Ticks != nil {
+			s.periodJob = spec
+		}
 	case len(unbound) == 0:
 		s.pathTemplate = spec.Partition
 	case spec.Ticks != nil:
@@ -205,7 +210,11 @@ func (s *Source) ExpandPartitions(realm string, values map[string]string, eventT
 		if err != nil {
 			return nil, err
 		}
-		paths = append(paths, s.formatTemplate(template, eventTime))
+		if s.periodJob != nil {
+			paths = s.listExplicitPaths(template, values, eventTime)
+		} else {
+			paths = append(paths, s.formatTemplate(template, eventTime))
+		}
 	}
 	if s.scheduledJob != nil {
 		paths = s.scheduledJob.Ticks.listPeriodPaths(eventTime)
@@ -247,6 +256,9 @@ func (s *Source) expandConstantUnits(realm string, values map[string]string, eve
 // FormatTime returns a text that is equal for the times that select the same partitions.
 func (s *Source) FormatTime(eventTime time.Time) string {
 	text := s.formatTemplate(s.pathTemplate, eventTime) + s.formatTemplate(s.timeTemplate, eventTime)
+	if s.periodJob != nil {
+		text += s.periodJob.Ticks.formatPath(eventTime)
+	}
 	if len(s.constantUnits) > 0 {
 		text += s.formatTemplate(s.constantUnits[0].verb, eventTime)
 	}
@@ -263,10 +275,14 @@ func (s *Source) replaceValues(name string, values map[string]string) string {
 	if s.scheduledJob == nil || len(values) == 0 {
 		return name
 	}
+	return s.scheduledJob.replaceValues(name, values)
+}
+
+func (s *Spec) replaceValues(name string, values map[string]string) string {
 	realm, path := api.SplitStream(name)
-	if merged, matches := s.scheduledJob.Pattern.Match(path); matches {
+	if merged, matches := s.Pattern.Match(path); matches {
 		maps.Copy(merged, values)
-		path, _ = partition.Substitute(s.scheduledJob.Partition, merged) // merged has every variable of the pattern.
+		path, _ = partition.Substitute(s.Partition, merged) // merged has every variable of the pattern.
 	}
 	return realm + "/" + path
 }

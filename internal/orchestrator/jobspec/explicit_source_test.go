@@ -1,0 +1,36 @@
+package jobspec
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSourceWithItsOwnPartitionSelectsThePeriodOfAnEventBetweenTwoTicks(t *testing.T) {
+	for _, test := range []struct {
+		schedule, template string
+		expected           []string
+	}{
+		{`"cron": "*/15 * * * *", "partition": "rollup/{a,b}/%H:%M", "offset": "-15m"`, "%H:%M", []string{"09:15", "09:22"}},
+		{`"cron": "0 */2 * * *", "partition": "rollup/a/%H", "offset": "-2h"`, "%H", []string{"08", "09"}},
+		{`"cron": "0 0 * * 0", "partition": "rollup/a/%d.%m", "offset": "-168h"`, "%d.%m", []string{"01.06", "02.06"}},
+		{`"cron": "@hourly", "partition": "rollup/a/%H:{00,15,30,45}", "offset": "-1h"`, "%H:%M", []string{"09:15", "09:22"}},
+		{`"cron": "@daily", "partition": "rollup/a/%dT{00,06,12,18}", "offset": "-24h"`, "%dT%H", []string{"02T06", "02T09"}},
+		{`"cron": "@daily", "partition": "rollup/a/%dT{00..23}", "offset": "-24h"`, "%dT%H", []string{"02T09"}},
+		{`"cron": "@daily", "partition": "rollup/a/%dT{12..18}", "offset": "-24h"`, "%dT%H", []string{"02T09"}},
+		{`"cron": "@yearly", "partition": "rollup/a/%Y-{01,04,07,10}"`, "%Y-%m", []string{"2025-04", "2025-06"}},
+		{`"cron": "30 * * * *", "partition": "rollup/a/%H:%M"`, "%H:30", []string{"09:30"}},
+		{`"cron": "@hourly", "partition": "rollup/a/%H", "offset": "-1h"`, "%H", []string{"09"}},
+	} {
+		spec, err := compileJSON(t, `"partition": "rollup/{zone}/{time}", "schedule": {`+test.schedule+`},
+			"sources": [{"stream_prefix": "sensor/{zone}/", "time_field": "at", "partition": "rollup/{zone}/`+test.template+`"}]`)
+		require.NoError(t, err, test.schedule)
+		names, err := spec.Sources[0].ExpandPartitions("site", map[string]string{"zone": "east"}, time.Date(2025, 6, 2, 9, 22, 0, 0, time.UTC))
+		require.NoError(t, err)
+		for index, suffix := range test.expected {
+			test.expected[index] = "site/rollup/east/" + suffix
+		}
+		require.Equal(t, test.expected, names, test.schedule)
+	}
+}
