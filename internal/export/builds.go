@@ -55,9 +55,11 @@ func (l *Log) findGrantSubject(stream string) (subject string, producer *run, er
 
 // findRun ignores a run that was scheduled after the start of its output, so that the result for an output never changes.
 func (l *Log) findRun(id string) (run, error) {
+	// The mutex is released during the reads, which can wait for the archive.
 	l.runsMutex.Lock()
-	defer l.runsMutex.Unlock()
-	if cached, found := l.runs[id]; found {
+	cached, isCached := l.runs[id]
+	l.runsMutex.Unlock()
+	if isCached {
 		return cached, nil
 	}
 	limit := l.events.End()
@@ -77,6 +79,8 @@ func (l *Log) findRun(id string) (run, error) {
 	if decodeRecord(first, &scheduled) == nil && l.isOwnPartition(scheduled.Partition) {
 		result.partition = scheduled.Partition
 	}
+	l.runsMutex.Lock()
+	defer l.runsMutex.Unlock()
 	if len(l.runs) == maxCachedRuns {
 		clear(l.runs)
 	}

@@ -1,5 +1,6 @@
 // Package export decides which events of a realm's log another realm receives, and makes
-// the filtered copy. It starts no goroutine, reads no clock and uses no network.
+// the filtered copy. It uses no network. It starts no goroutine and reads no clock, except after
+// Planner.EnableBackgroundSteps.
 //
 // A filtered copy has the positions of its origin. The sender replaces hidden events by
 // their count (filter.go), and the receiver stores a placeholder for each (sink.go).

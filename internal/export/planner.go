@@ -59,6 +59,8 @@ type Planner struct {
 	// subscribers is sorted, and current at position subscribersEnd.
 	subscribers    []*subscriberState
 	subscribersEnd api.Position
+	// background is nil if each plan waits for all its reads.
+	background *backgroundSteps
 }
 
 type receivedRequest struct {
@@ -80,6 +82,8 @@ type plan struct {
 	// firstSlot and slotCount describe the slots, which all backfills of the plan share.
 	firstSlot api.Version
 	slotCount int
+	// hasLateStep is true once a step of this plan has exceeded its timeout.
+	hasLateStep bool
 }
 
 // NewPlanner returns a Planner.

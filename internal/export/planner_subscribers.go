@@ -28,6 +28,8 @@ type subscriberState struct {
 	// firstRefusal is 0, or at most the position of the first request in mirror for a partition that may
 	// not be granted. Another catalog can permit it, so the mirror is then examined again from there.
 	firstRefusal api.Position
+	// step is nil unless an earlier plan has left one unfinished, which then owns needs.
+	step *subscriberStep
 }
 
 func newSubscriberState(name subscriber) *subscriberState {
@@ -70,8 +72,8 @@ func (p *plan) loadSubscribers() error {
 	return err
 }
 
-// updateNeeds brings state.scope and state.needs up to date.
-func (p *plan) updateNeeds(state *subscriberState) error {
+// updateScope brings state.scope up to date. It reads no log.
+func (p *plan) updateScope(state *subscriberState) {
 	realm := state.name.realm()
 	if state.policyVersion != p.policy.version {
 		state.scope, state.policyVersion = scope{Prefixes: p.policy.Rules.ListPrefixes(realm)}, p.policy.version
@@ -79,6 +81,12 @@ func (p *plan) updateNeeds(state *subscriberState) error {
 			state.scope = state.scope.unite(implied)
 		}
 	}
+}
+
+// updateNeeds brings state.scope and state.needs up to date.
+func (p *plan) updateNeeds(state *subscriberState) error {
+	realm := state.name.realm()
+	p.updateScope(state)
 	if state.scope.hasPrefix(p.own.realm + "/") {
 		return nil
 	}
@@ -169,31 +177,31 @@ func (p *plan) addSubscriber(request Request) error {
 	if request.NeedsBackfill {
 		first.Backfill = &backfill{Covered: p.own.newSystemScope(state.name)}
 	}
+	state.markExamined(&first, grants)
 	p.addSelection(state, api.NoStream, &first, grants)
 	return needsErr
 }
 
-// advanceSubscriber adds the subscriber's next selection, if one is due. A changed scope applies at
-// once, also if the subscriber's log is unreadable. New grants wait for a backfill, which they would restart.
-func (p *plan) advanceSubscriber(state *subscriberState) (err error) {
+// planNextSelection returns the subscriber's next selection, or nil if none is due. It does not modify p. A changed scope
+// applies at once, also if the subscriber's log is unreadable. New grants wait for a backfill, which they would restart.
+func (p *plan) planNextSelection(state *subscriberState) (_ *selection, grants map[string]api.NewEvent, err error) {
 	needsErr := p.updateNeeds(state)
 	current, next := state.current, selection{scope: state.scope, Examined: state.current.Examined}
 	hasSameScope := current.equals(&next.scope)
-	var grants map[string]api.NewEvent
 	if hasSameScope && current.Backfill != nil {
 		next.Backfill, err = current.planNextRound(p.own.End)
 	} else {
 		grants, err = p.listNewGrants(state)
 		if err == nil && hasSameScope && len(grants) == 0 {
-			return needsErr
+			return nil, nil, needsErr
 		}
 		next.Backfill = current.planBackfill(&next.scope, grants)
 	}
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	p.addSelection(state, current.version, &next, grants)
-	return needsErr
+	state.markExamined(&next, grants)
+	return &next, grants, needsErr
 }
 
 // planBackfill returns the first round, which has no slots, after a change from s to the scope next with grants, or nil.
@@ -210,15 +218,19 @@ func (s *selection) planBackfill(next *scope, grants map[string]api.NewEvent) *b
 	return &backfill{Covered: covered.intersect(next), CoveredGrantsEnd: coveredEnd}
 }
 
+// markExamined advances next.Examined if grants cover all needs.
+func (s *subscriberState) markExamined(next *selection, grants map[string]api.NewEvent) {
+	if s.mirror != nil && len(grants) == len(s.needs) {
+		// Without the mark, the next leader only examines more.
+		if mark, err := s.mirror.events.MarkAt(s.findResumePosition()); err == nil {
+			next.Examined = event.AppendMark(nil, mark)
+		}
+	}
+}
+
 func (p *plan) addSelection(state *subscriberState, expected api.Version, next *selection, grants map[string]api.NewEvent) {
 	for _, stream := range slices.Sorted(maps.Keys(grants)) {
 		p.addRecord(stream, api.NoStream, grants[stream])
-	}
-	if state.mirror != nil && len(grants) == len(state.needs) {
-		// Without the mark, the next leader only examines more.
-		if mark, err := state.mirror.events.MarkAt(state.findResumePosition()); err == nil {
-			next.Examined = event.AppendMark(nil, mark)
-		}
 	}
 	if next.Backfill != nil {
 		next.Backfill.FirstSlot, p.slotCount = p.firstSlot, max(p.slotCount, next.Backfill.SlotCount)

@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -28,60 +29,120 @@ func (r *receiver) sendWant(name string) {
 	r.origin.Mirror(r.Node, r.View().Position())
 }
 
-// measureGrantDelay returns the virtual time until site-02 is granted a new partition, while the archive
-// is stalled and site-01 has archivedWantCount wants for partitions whose events are only in the archive.
-func measureGrantDelay(t *testing.T, archivedWantCount int) (delay time.Duration) {
+// slowArchiveFixture has two sites, and archivedPartitionCount partitions of hq whose events are only in the archive.
+type slowArchiveFixture struct {
+	*origin
+	first, second *receiver
+	// requestDelay is the time.Duration of each request to the archive. From archiveRequestTimeout on, the request fails.
+	requestDelay  atomic.Int64
+	tasks         sync.WaitGroup
+	lateStepEnded <-chan struct{}
+}
+
+const archivedPartitionCount = 12
+
+// runWithSlowArchive calls test in virtual time, after site-01 has sent a want for each archived partition.
+func runWithSlowArchive(t *testing.T, requestDelay time.Duration, test func(t *testing.T, hq *slowArchiveFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		objects := new(objectstoretest.Memory)
 		config := newArchivingConfig(t, vfs.NewMemory(), objects)
-		hq := newOrigin(t, config)
+		hq := &slowArchiveFixture{origin: newOrigin(t, config)}
+		defer hq.tasks.Wait()
 		hq.electLeader("hq/prices/")
-		first, second := hq.newReceiver(machine.Config{Realm: "site-01"}, "first"), hq.newReceiver(machine.Config{Realm: "site-02"}, "second")
+		hq.first, hq.second = hq.newReceiver(machine.Config{Realm: "site-01"}, "first"), hq.newReceiver(machine.Config{Realm: "site-02"}, "second")
 		hq.publishJob("site-*", "@hq/map/{area}")
-		for index := range 12 {
+		for index := range archivedPartitionCount {
 			hq.buildPartition(fmt.Sprint("hq/map/old-", index), fmt.Sprint("hq.", index))
 		}
-		first.catchUp()
-		second.catchUp()
+		hq.first.catchUp()
+		hq.second.catchUp()
 		hq.appendEvents("hq/private/", 3000)
 		hq.deleteEventsAndRestart(t, config, objects, false)
+		hq.first.exchange = nil // The restart has ended its transfer.
 		// This grant caches the archive's metadata, so that the next new partition needs no request.
-		second.sendWant("hq/map/before-stall")
+		hq.second.sendWant("hq/map/before-stall")
 		hq.commitPlans()
 
-		objects.Intercept = func(string, string, func() error) error {
-			time.Sleep(archiveRequestTimeout)
-			return context.DeadlineExceeded
-		}
-		for index := range archivedWantCount {
-			first.sendWant(fmt.Sprint("hq/map/old-", index))
-		}
-		second.sendWant("hq/map/new")
-		start := time.Now()
-		for range 10 {
-			// A plan can have both an error for site-01 and the grant of site-02.
-			appends, err := hq.planner.Plan(hq.openSnapshot("hq"), hq.openMirrors(), true)
-			if err != nil {
-				t.Log("plan error:", err)
+		hq.requestDelay.Store(int64(requestDelay))
+		objects.Intercept = func(_, _ string, run func() error) error {
+			delay := time.Duration(hq.requestDelay.Load())
+			time.Sleep(delay)
+			if delay >= archiveRequestTimeout {
+				return context.DeadlineExceeded
 			}
-			if len(appends) > 0 {
-				hq.commitAppends(appends)
-			}
-			isExported, err := hq.config.ArePartitionsExported(hq.openSnapshot("hq"), "site-02", []string{"hq/map/new"})
-			require.NoError(t, err)
-			if isExported {
-				delay = time.Since(start)
-				return
-			}
+			return run()
 		}
-		require.FailNow(t, "site-02 has no grant for hq/map/new after 10 plans")
+		for index := range archivedPartitionCount {
+			hq.first.sendWant(fmt.Sprint("hq/map/old-", index))
+		}
+		hq.lateStepEnded = hq.planner.EnableBackgroundSteps(hq.tasks.Go)
+		test(t, hq)
 	})
-	return delay
 }
 
-func TestKnownIssueStalledArchiveDelaysNoGrantOfAnotherSite(t *testing.T) {
-	require.Zero(t, measureGrantDelay(t, 0), "the grant of a new partition must need no archive request")
-	delay := measureGrantDelay(t, 12)
-	knownissue.ExpectFailure(t, delay < archiveRequestTimeout,
-		fmt.Sprintf("one plan serves all subscribers, so the archive reads for site-01 delay the grant of site-02 by %v of virtual time", delay))
+// planUntil commits plans until isDone, and returns the elapsed time. After an empty plan it waits for the end of a late step.
+func (f *slowArchiveFixture) planUntil(isDone func() bool) time.Duration {
+	start := time.Now()
+	for range 20 {
+		// A plan can have both an error for site-01 and the grant of site-02.
+		appends, _ := f.planner.Plan(f.openSnapshot("hq"), f.openMirrors(), true)
+		if len(appends) == 0 {
+			<-f.lateStepEnded
+			continue
+		}
+		if f.commitAppends(appends); isDone() {
+			return time.Since(start)
+		}
+	}
+	require.FailNow(f.t, "isDone is false after 20 plans")
+	return 0
+}
+
+// planUntilExported is planUntil for the export of the partition name to realm.
+func (f *slowArchiveFixture) planUntilExported(realm, name string) time.Duration {
+	return f.planUntil(func() bool {
+		isExported, err := f.config.ArePartitionsExported(f.openSnapshot("hq"), realm, []string{name})
+		require.NoError(f.t, err)
+		return isExported
+	})
+}
+
+func TestStalledArchiveDelaysNoGrantOfAnotherSite(t *testing.T) {
+	runWithSlowArchive(t, archiveRequestTimeout, func(t *testing.T, hq *slowArchiveFixture) {
+		// The stall outlasts the steps for the grants of site-01, and several for their backfill.
+		for index := range 30 {
+			name := fmt.Sprint("hq/map/new-", index)
+			hq.second.sendWant(name)
+			require.Less(t, hq.planUntilExported("site-02", name), time.Second)
+			time.Sleep(archiveRequestTimeout)
+		}
+		hq.requestDelay.Store(0)
+		hq.planUntilExported("site-01", "hq/map/old-0")
+		hq.first.catchUp()
+		for index := range archivedPartitionCount {
+			hq.first.requireExported(model.PartitionStream(fmt.Sprint("hq/map/old-", index)))
+		}
+	})
+}
+
+func TestSlowArchiveYieldsTheGrantsOfArchivedPartitions(t *testing.T) {
+	runWithSlowArchive(t, time.Second, func(_ *testing.T, hq *slowArchiveFixture) {
+		hq.planUntilExported("site-01", "hq/map/old-0")
+		hq.first.catchUp()
+		hq.first.requireExported(model.PartitionStream("hq/map/old-0"))
+	})
+}
+
+func TestStalledArchiveDelaysNoRemovalOfAPrefix(t *testing.T) {
+	runWithSlowArchive(t, archiveRequestTimeout, func(t *testing.T, hq *slowArchiveFixture) {
+		hq.electLeader()
+		hq.lateStepEnded = hq.planner.EnableBackgroundSteps(hq.tasks.Go)
+		planCount := 0
+		require.Less(t, hq.planUntil(func() bool { planCount++; return planCount == 2 }), time.Second, "the policy, and then the selections")
+		hq.appendEvents("hq/prices/", 1)
+		hq.requestDelay.Store(0)
+		hq.planUntilExported("site-01", "hq/map/old-0")
+		hq.first.catchUp()
+		require.Zero(t, hq.first.countStored("hq/prices/0"))
+	})
 }

@@ -24,6 +24,7 @@ const (
 // recordExports commits the plans of the exporter, one at a time, whenever a log has grown.
 func (s *Shipper) recordExports(ctx context.Context) {
 	isLeader, warning := false, rate.Sometimes{Interval: time.Minute}
+	lateStepEnded := s.exporter.EnableBackgroundSteps(s.tasks.Go)
 	hasWork := func() bool {
 		status := s.store.Consensus().Status()
 		isLeader = status.State == api.StateLeader
@@ -42,6 +43,7 @@ func (s *Shipper) recordExports(ctx context.Context) {
 		select {
 		case <-logChanged:
 		case <-viewChanged:
+		case <-lateStepEnded:
 		case <-ctx.Done():
 		}
 		if notify.Sleep(ctx, exportPlanPause) != nil {

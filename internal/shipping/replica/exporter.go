@@ -81,6 +81,11 @@ func (e *Exporter) Plan(reports *plan.View, isLeader bool) ([]api.StreamAppend, 
 	return appends, errors.Join(failures, err)
 }
 
+// EnableBackgroundSteps is export.Planner.EnableBackgroundSteps.
+func (e *Exporter) EnableBackgroundSteps(startTask func(func())) <-chan struct{} {
+	return e.planner.EnableBackgroundSteps(startTask)
+}
+
 // IsUnfiltered reports whether remote gets more than the rules allow, because it cannot store a filtered log.
 func (e *Exporter) IsUnfiltered(remote string) bool {
 	policy, err := e.readPolicy(e.loadView())
