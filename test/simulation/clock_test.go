@@ -91,6 +91,21 @@ func TestLastingStepIsAcceptedUnlessItResetsTheClocks(t *testing.T) {
 	}
 }
 
+func TestLastingStepIsAcceptedDuringRollingRestarts(t *testing.T) {
+	const offset, restartInterval = 30 * time.Minute, time.Minute
+	r := newRealmTest(t, *simulation.FirstSeed)
+	nodes := r.bootstrapRealm(3)
+	simulation.SetClockOffsets(offset, nodes...)
+	for index := range int(realmclock.DefaultStepDelay/restartInterval) - 1 {
+		r.RunFor(restartInterval)
+		nodes[index%len(nodes)].CutPower()
+		nodes[index%len(nodes)].Start()
+		r.requireCommitTimeOffset(0)
+	}
+	r.RunFor(restartInterval + 10*time.Second)
+	r.requireCommitTimeOffset(offset)
+}
+
 func TestMajorityOfLinkedRealmsConfirmsOrRejectsAStep(t *testing.T) {
 	const offset = 30 * time.Minute
 	r := newRealmTest(t, *simulation.FirstSeed)

@@ -197,6 +197,9 @@ type Report struct {
 	// NeedsLinked is set while the clock awaits a confirmation. The receiver then fills Linked in its own reports.
 	NeedsLinked bool           `json:"needs_linked,omitempty"`
 	Linked      []LinkedReport `json:"linked,omitempty"`
+	// MedianMicros and MedianAge are set with NeedsLinked, so that a restart of one node does not restart the step delay.
+	MedianMicros int64         `json:"median_us,omitempty"`
+	MedianAge    time.Duration `json:"median_age,omitempty"`
 }
 
 // LinkedReport is the reading that a linked realm sent Age ago.
@@ -212,6 +215,9 @@ func (c *Clock) BuildReport() *Report {
 		return nil
 	}
 	report := &Report{Micros: c.accepted.Read(c.monotonic).UnixMicro(), Age: c.Age(), NeedsLinked: c.isProvisional || c.median != c.accepted}
+	if report.NeedsLinked {
+		report.MedianMicros, report.MedianAge = c.median.Read(c.monotonic).UnixMicro(), c.monotonic-c.medianSince
+	}
 	if c.isProvisional {
 		report.LowerBoundMicros = new(c.lowerBound.Read(c.monotonic).UnixMicro())
 	}
@@ -245,6 +251,9 @@ func (c *Clock) MergeLinked(report *Report, monotonic time.Duration) {
 func (c *Clock) Adopt(report *Report, monotonic time.Duration) {
 	c.isRunning, c.isProvisional = true, report.LowerBoundMicros != nil
 	c.accepted, c.acceptedSince = NewOffset(time.UnixMicro(report.Micros), monotonic), monotonic-report.Age
+	if report.MedianAge > 0 && NewOffset(time.UnixMicro(report.MedianMicros), monotonic).agreesWith(c.median) {
+		c.medianSince = min(c.medianSince, monotonic-report.MedianAge)
+	}
 	if c.isProvisional {
 		c.lowerBound = NewOffset(time.UnixMicro(*report.LowerBoundMicros), monotonic)
 	}
