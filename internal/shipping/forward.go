@@ -175,12 +175,12 @@ func (f *forwarder) findLostExpectation(appends []api.StreamAppend) *api.Error {
 func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.ForwardRequest) (response forwardResponse) {
 	var message []byte
 	err := fmt.Errorf("%w: the link has closed", mux.ErrNotSent)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watch := time.AfterFunc(lostRouteTimeout/2, func() { f.cancelWithoutRoute(ctx, cancel, node, request.Link) })
+	defer watch.Stop()
 	if node != f.config.Node {
-		callCtx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		watch := time.AfterFunc(lostRouteTimeout/2, func() { f.cancelWithoutRoute(callCtx, cancel, node, request.Link) })
-		defer watch.Stop()
-		message, err = f.peers.callPeer(callCtx, node, kindForward, request.Encode(f.store.FormatVersion()), maxForwardMessageBytes)
+		message, err = f.peers.callPeer(ctx, node, kindForward, request.Encode(f.store.FormatVersion()), maxForwardMessageBytes)
 	} else if carried := f.links.findLink(request.Link); carried != nil {
 		message, err = carried.Forward(ctx, request.Encode(carried.Format), maxForwardMessageBytes)
 	}
@@ -201,8 +201,12 @@ func (f *forwarder) sendRequest(ctx context.Context, node string, request plan.F
 
 // cancelWithoutRoute calls cancel lostRouteTimeout after the link id of node has ceased to be a route.
 // A node that receives nothing from its peers still sends them its reports, so the session of a call to it does not end.
+// Nor does such a node retire its link, because it does not learn of the replacement.
 func (f *forwarder) cancelWithoutRoute(ctx context.Context, cancel context.CancelFunc, node string, id plan.LinkID) {
-	hasRoute := func() bool { return f.view.Load().CanForwardThrough(node, id) }
+	hasRoute := func() bool {
+		view := f.view.Load()
+		return !view.IsLinkReplaced(id) && (node == f.config.Node || view.CanForwardThrough(node, id))
+	}
 	for f.viewChanged.WaitUntil(ctx, func() bool { return !hasRoute() }) == nil && notify.Sleep(ctx, lostRouteTimeout) == nil {
 		if !hasRoute() {
 			cancel()

@@ -46,6 +46,7 @@ var defaultLastingCases = []string{
 	"stalled_disk/leader_and_link_node/hq",
 	"outbound_partition/leader/site-01",
 	"lost_large_messages/follower/hq",
+	"lost_large_messages/link_node/site-01",
 	"inbound_partition/link_node/hq",
 	"inbound_partition/leader_and_link_node/site-01",
 }

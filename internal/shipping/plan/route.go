@@ -107,6 +107,16 @@ func (v *View) CanForwardThrough(node string, id LinkID) bool {
 		(id == LinkID{} || slices.ContainsFunc(report.Links, func(link LinkReport) bool { return link.LinkID == id && !link.Degraded }))
 }
 
+// IsLinkReplaced reports whether the realm that dialed the link id has a later one that works.
+func (v *View) IsLinkReplaced(id LinkID) bool {
+	for link := range v.Links() {
+		if link.Realm == id.Realm && link.Dialed == id.Dialed && link.Serial > id.Serial && link.isVerified() && link.isWorking() {
+			return true
+		}
+	}
+	return false
+}
+
 // Refusals picks the answer for an append that no route has delivered.
 type Refusals struct {
 	best *api.Error
