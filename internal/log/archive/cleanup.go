@@ -33,6 +33,11 @@ func (w *Writer) Clean(ctx context.Context) error {
 		return err
 	}
 	w.isManifestLost = !hasCommitted
+	if hasCommitted {
+		if err := w.dropLostPieces(ctx); err != nil {
+			return err
+		}
+	}
 	// In a store that was replaced, the same sequences belong to other manifests, whose objects are in use.
 	isStored, err := w.hasManifest(ctx, w.cleanupManifest)
 	if err == nil && isStored {

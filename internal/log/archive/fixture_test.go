@@ -11,6 +11,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
@@ -30,6 +31,8 @@ type fixture struct {
 	segmentBytes int64
 	// archivedHistory is Snapshot.ArchivedHistory.
 	archivedHistory api.HistoryID
+	// recorded is Source.Recorded.
+	recorded event.Mark
 }
 
 func newFixture(t testing.TB, events []api.Event) *fixture {
@@ -60,7 +63,7 @@ func (f *fixture) tryArchive(writer *Writer, end api.Position) error {
 	mark, err := f.log.MarkAt(end)
 	require.NoError(f.t, err)
 	_, err = writer.Archive(f.t.Context(), Snapshot{
-		Sources:         []Source{{Name: "site.0", Events: f.log.EventLog(), End: mark, IsIndexed: true, Inherited: f.inherited}},
+		Sources:         []Source{{Name: "site.0", Events: f.log.EventLog(), End: mark, IsIndexed: true, Inherited: f.inherited, Recorded: f.recorded}},
 		ArchivedHistory: f.archivedHistory,
 		EncodeState:     func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false },
 	})

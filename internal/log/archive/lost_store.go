@@ -41,11 +41,23 @@ func (r *Reader) IsNewArchive(ctx context.Context) (bool, error) {
 	return err == nil, err
 }
 
-// checkStore returns ErrMissing if the store lacks what the realm has archived and is no new archive. The parameter next has
-// the inherited catalogs. In a new archive, it loses its logs if the store has none of their objects.
-func (w *Writer) checkStore(ctx context.Context, next *manifest, snapshot Snapshot, lacksCatalog bool) (isNewArchive bool, _ error) {
+// checkStore returns ErrMissing if the store lacks what the realm has archived and is no new archive. It gives next the latest
+// catalogs that the store has. In a new archive, next loses its logs if the store has none of their objects.
+func (w *Writer) checkStore(ctx context.Context, next *manifest, snapshot Snapshot) (isNewArchive bool, _ error) {
+	lacksCommitted, err := w.revertLostCatalogs(ctx, next)
+	if err != nil {
+		return false, err
+	}
+	lacksInherited, err := w.inheritCatalogs(ctx, next, snapshot.Sources)
+	if err != nil {
+		return false, err
+	}
+	isEarlierCopy, err := w.isEarlierCopy(ctx, next.point, snapshot)
+	if err != nil {
+		return false, err
+	}
 	isEmpty, err := w.isStoreEmpty(ctx, *next, snapshot)
-	if err != nil || !isEmpty && !lacksCatalog {
+	if err != nil || !isEmpty && !lacksCommitted && !lacksInherited && !isEarlierCopy {
 		return false, err
 	}
 	isNewArchive, err = w.config.Reader.IsNewArchive(ctx)

@@ -46,6 +46,21 @@ func (r *Reader) rebuildPage(segmentKey string, loss error) (encoded []byte, pag
 	return encoded, page, nil
 }
 
+// derivePage stores the page of a segment of catalog that is lost with its copy. It returns loss unless the previous segment has a page.
+func (r *Reader) derivePage(catalog Catalog, segment Entry, loss error) error {
+	var page []Entry
+	if segment.After.Position > 0 {
+		previous, lostEntries, err := r.findSegmentPath(catalog, segment.After.Position)
+		if err == nil {
+			page, err = r.loadPage(previous.Key)
+		}
+		if err != nil || len(lostEntries) > 0 || previous.End != segment.After {
+			return loss
+		}
+	}
+	return r.store.replace(r.lifetime, segment.Key+pageSuffix, encodePage(extendPage(page, segment)))
+}
+
 // verifyPageCopy compares the end of the object of segment with its page.
 func (r *Reader) verifyPageCopy(segment Entry, page []Entry) error {
 	expected := appendPageCopy(nil, encodePage(page))

@@ -122,8 +122,13 @@ func (u *logUpload) encodeEvents(ctx context.Context, prefix string, copied *eve
 	options.RunStep = func(step func() error) error { return u.config.RunStep(ctx, step) }
 	info, err := indexedlog.WriteSegment(&content, copied, eventlog.Range{First: after + 1, Last: copied.End()}, options)
 	entry := Entry{SegmentInfo: info, Age: u.age}
-	entry.Key = fmt.Sprintf("%s-%s-%d-%d-%x.events", prefix, u.source.Name, after+1, entry.End.Position, entry.End.Hash[:8])
+	entry.Key = fmt.Sprintf("%s-%s-%d%s", prefix, u.source.Name, after+1, formatEventsSuffix(entry.End))
 	return entry, content.Bytes(), err
+}
+
+// formatEventsSuffix ends the key of a segment or a piece whose last event has the mark end.
+func formatEventsSuffix(end event.Mark) string {
+	return fmt.Sprintf("-%d-%x.events", end.Position, end.Hash[:8])
 }
 
 func (u *logUpload) createObject(ctx context.Context, key string, data []byte) error {

@@ -140,6 +140,23 @@ func rewriteSegment(segment Entry, log *eventlog.Log, isIndexed bool) ([]byte, e
 	return nil, nil
 }
 
+// VerifyPosition is VerifySegment for the segment of catalog with position, which it finds without the cache.
+// So the store also has the pages through which a restarted node finds that segment.
+func (r *Reader) VerifyPosition(ctx context.Context, catalog Catalog, position api.Position, log *eventlog.Log, isIndexed bool) (Entry, error) {
+	reader := r.WithEmptyCache(ctx)
+	segment, err := reader.FindSegment(catalog, position)
+	if err != nil {
+		return Entry{}, err
+	}
+	if _, err = reader.loadPage(segment.Key); isLost(err) {
+		err = reader.derivePage(catalog, segment, err)
+	}
+	if err != nil {
+		return Entry{}, err
+	}
+	return segment, r.VerifySegment(ctx, segment, log, isIndexed)
+}
+
 // VerifySegment reads a result of FindSegment and its catalog page from the store, and recomputes its chain hashes.
 // It replaces a segment that is missing or damaged with the events of log, which must have them without the archive.
 func (r *Reader) VerifySegment(ctx context.Context, segment Entry, log *eventlog.Log, isIndexed bool) error {

@@ -48,6 +48,8 @@ type Source struct {
 	IsIndexed bool
 	// Inherited is what the realm knows to be archived. The Writer continues it if the manifest has less.
 	Inherited Catalog
+	// Recorded is the end of the log in the last Point that the realm has recorded.
+	Recorded event.Mark
 	// Deleted ends the prefix that only the objects of Inherited must have.
 	Deleted event.Mark
 	// HasNoOtherSource means that no other realm supplies that prefix if Inherited lacks it.
@@ -129,10 +131,7 @@ func (w *Writer) startEpoch(ctx context.Context, snapshot Snapshot) error {
 	if err != nil {
 		return err
 	}
-	lacksCatalog, err := w.inheritCatalogs(ctx, &next, snapshot.Sources)
-	if err == nil {
-		w.isNewArchive, err = w.checkStore(ctx, &next, snapshot, lacksCatalog)
-	}
+	w.isNewArchive, err = w.checkStore(ctx, &next, snapshot)
 	for _, log := range next.logs {
 		if err == nil && (!w.isNewArchive || !endsInLostPrefix(log, snapshot.Sources)) {
 			err = checkContinuity(log, snapshot.Sources)
@@ -145,9 +144,10 @@ func (w *Writer) startEpoch(ctx context.Context, snapshot Snapshot) error {
 	w.scans = map[string]*segmentScan{}
 	if w.replacesDamagedManifest {
 		w.committed, w.isManifestLost = next, true
-		return nil
+	} else if err := w.commitManifest(ctx, next); err != nil {
+		return err
 	}
-	return w.commitManifest(ctx, next)
+	return w.dropLostPieces(ctx)
 }
 
 // loadIntactPredecessor returns the last intact manifest, if any, with the sequence of the latest one, for which damageErr was returned.
@@ -287,7 +287,7 @@ func (w *Writer) uploadBatch(ctx context.Context, snapshot Snapshot) (isComplete
 		next.logs = append(next.logs, upload.log)
 	}
 	if isComplete {
-		hasSameLogs := slices.EqualFunc(next.logs, next.point.Logs, func(a, b Log) bool { return a.End() == b.End() && a.Catalog.Equal(b.Catalog) })
+		hasSameLogs := slices.EqualFunc(next.logs, next.point.Logs, func(a, b Log) bool { return slices.Equal(a.pieces, b.pieces) && a.Catalog.Equal(b.Catalog) })
 		if hasSameLogs && !w.isManifestLost && !snapshot.IsStateChanged(next.point.State) {
 			return true, nil
 		}

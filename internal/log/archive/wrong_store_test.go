@@ -148,14 +148,14 @@ func TestKnownIssueUnrecordedPrefixIsReadableOnceItsObjectsAreCopiedBack(t *test
 
 func TestKnownIssueNothingIsArchivedToAMountPointThatTheRealmCannotTellFromItsArchive(t *testing.T) {
 	t.Parallel()
-	for name, hasRecordedUpload := range map[string]bool{"earlier copy with every segment": true, "no recorded upload": false} {
+	for name, hasRecordedUpload := range map[string]bool{"copy with the last recorded upload": true, "no recorded upload": false} {
 		t.Run(name, func(t *testing.T) {
 			f := newSensorFixture(t, 2200)
 			writer, mount := f.newMountedWriter()
-			f.archiveAndClean(writer, 10)
 			mounted, unmounted := f.store, new(objectstoretest.Memory)
 			if hasRecordedUpload {
-				f.archivedHistory, unmounted = testHistory, f.copyObjects("")
+				f.archiveAndRecord(writer, 10)
+				unmounted = f.copyObjects("")
 			}
 			f.archiveAndClean(writer, 20)
 

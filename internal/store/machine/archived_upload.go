@@ -101,7 +101,7 @@ func (v *View) listArchiveSources(manifest Manifest) (sources []archive.Source, 
 		archived = append(archived, ArchivedLog{Name: log.PeerName, Mark: marks[index], Lineage: lineage, IsFiltered: isFiltered})
 		sources = append(sources, archive.Source{
 			Name: log.PeerName, Events: log.Events, End: marks[index], IsIndexed: log.Indexed != nil, Inherited: v.ArchivedLog(log.PeerName).Catalog,
-			Deleted: v.state.findDeletedEnd(log), HasNoOtherSource: log.PeerName == v.machine.realm && v.machine.config.HasNoUplink,
+			Recorded: v.ArchivedLog(log.PeerName).Mark, Deleted: v.state.findDeletedEnd(log), HasNoOtherSource: log.PeerName == v.machine.realm && v.machine.config.HasNoUplink,
 		})
 	}
 	return sources, archived, err

@@ -144,10 +144,7 @@ func (v *View) VerifyArchivedPrefix(ctx context.Context, limit api.Position) err
 		if reader == nil {
 			return api.Errorf(api.CodeFailedPrecondition, "the configuration of this node has no archive.url")
 		}
-		segment, err := reader.FindSegment(catalog, end+1)
-		if err == nil {
-			err = reader.VerifySegment(ctx, segment, v.machine.own.EventLog(), true)
-		}
+		segment, err := reader.VerifyPosition(ctx, catalog, end+1, v.machine.own.EventLog(), true)
 		if err != nil {
 			return err
 		}

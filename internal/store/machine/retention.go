@@ -36,7 +36,9 @@ func (v *View) PlanRelease(ctx context.Context, request ReleaseRequest) (_ Relea
 		if log.PeerName == "" {
 			break
 		}
-		if err := v.machine.config.Archive.VerifySegment(ctx, segment, log.Events, log.Indexed != nil); err != nil {
+		catalog := v.ArchivedLog(log.PeerName).Catalog
+		segment, err := v.machine.config.Archive.VerifyPosition(ctx, catalog, segment.End.Position, log.Events, log.Indexed != nil)
+		if err != nil {
 			request.Failures[log.PeerName] = err
 			continue
 		}

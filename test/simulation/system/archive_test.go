@@ -245,6 +245,25 @@ func TestArchiveSurvivesAMountPointWithStrayManifests(t *testing.T) {
 	})
 }
 
+// deletePieces removes what a replica may lack although it has the latest manifest.
+// Those of the own log stay, because the writer refuses a store without any event.
+func (r *realm) deletePieces() {
+	defer r.suspendStoreFailures()()
+	for _, key := range r.listObjectKeys("/temporary/") {
+		if strings.HasSuffix(key, ".events") && !strings.Contains(key, "-"+r.name+"-") {
+			require.NoError(r.fleet.t, r.objects.Delete(context.Background(), key))
+		}
+	}
+}
+
+func TestArchiveReplacesMissingPieces(t *testing.T) {
+	simulation.RunSeeds(t, 3, func(t *testing.T, seed uint64) {
+		headquarters := runArchivedFaults(t, seed, false, func(r *realm) { r.scheduleRepeatedly(r.deletePieces) }).realms[0]
+		headquarters.deletePieces()
+		headquarters.requireCompleteArchive()
+	})
+}
+
 func TestArchiveContinuesAfterDamagedManifests(t *testing.T) {
 	simulation.RunSeeds(t, 3, func(t *testing.T, seed uint64) {
 		runArchivedFaults(t, seed, false, func(r *realm) { r.scheduleRepeatedly(r.damageLatestManifest) })
