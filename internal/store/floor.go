@@ -109,6 +109,9 @@ func (s *Store) raiseFloors(ctx context.Context, limits map[string]api.Position)
 		return err
 	}
 	writer := machine.FloorWriter{Machine: s.machine, MemoryBytes: int(s.config.Resources.Memory[memory.DeletionSort])}
+	// Commit times stay ahead after a corrected clock error, and so does the realm clock until it accepts the correction.
+	clock := s.consensus.ClockStatus()
+	writer.Now = clock.Time.Add(min(0, time.Duration(clock.SystemOffset)))
 	writer.RunStep = func(step func() error) error {
 		return s.scheduler.Run(ctx, background.Upload, func() (int, error) { return 0, step() })
 	}

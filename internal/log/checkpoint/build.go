@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -40,6 +41,8 @@ type BuildOptions struct {
 	Previous *Checkpoint
 	Floor    event.Mark
 	Policy   Policy
+	// Now, unless zero, is the current time. After a step back of the clock it precedes the commit time of Floor.
+	Now time.Time
 	// IsMirror is true if the pages go to another log than Log.
 	IsMirror bool
 	// SpillFile is an empty file for what exceeds MemoryBytes, whose default is 32 MiB.
@@ -78,7 +81,10 @@ func collectRecords(options *BuildOptions, root *Root) (sources []pageSource, er
 	if root.Floor != options.Previous.Floor {
 		err = options.Log.VisitBlock(root.Floor.Position, eventlog.Headers, func(block *eventlog.Block) { root.FloorTime = block.Event(block.Len() - 1).Time })
 	}
-	collected := collector{policy: options.Policy, root: root, streams: map[string]*collectedStream{}}
+	collected := collector{policy: options.Policy, root: root, streams: map[string]*collectedStream{}, intervalEnd: root.FloorTime}
+	if !options.Now.IsZero() && options.Now.Before(root.FloorTime) {
+		collected.intervalEnd = options.Now
+	}
 	spilled := spillFile{file: options.SpillFile}
 	for end := options.Previous.Floor.Position; err == nil && end < root.Floor.Position; {
 		err = options.RunStep(func() (addErr error) {

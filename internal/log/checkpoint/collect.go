@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
@@ -23,6 +24,8 @@ type collector struct {
 	root      *Root
 	streams   map[string]*collectedStream
 	byteCount int
+	// intervalEnd is the endTime of idTime.isPlausible.
+	intervalEnd time.Time
 }
 
 type collectedStream struct {
@@ -65,7 +68,7 @@ func (c *collector) addID(stream *collectedStream, deleted *api.Event) {
 	id := api.CanonicalEventID(deleted.ID)
 	generatedAt := parseIDTime(id)
 	c.root.latestIDTime = max(c.root.latestIDTime, generatedAt)
-	if generatedAt.isPlausible(deleted.Time, c.root.FloorTime) {
+	if generatedAt.isPlausible(deleted.Time, c.intervalEnd) {
 		stream.ids.extend(idInterval{oldest: generatedAt, newest: generatedAt})
 		return
 	}

@@ -27,9 +27,9 @@ func parseIDTime(id string) (milliseconds idTime) {
 	return milliseconds
 }
 
-// isPlausible reports whether an interval may cover t. Intervals end before floorTime, so they cover no ID that is generated later.
-func (t idTime) isPlausible(commitTime, floorTime time.Time) bool {
-	return t > 0 && int64(t) >= commitTime.UnixMilli()-maxIDAge.Milliseconds() && int64(t) < floorTime.UnixMilli()
+// isPlausible reports whether an interval may cover t. Intervals end before endTime, so they cover no ID that is generated later.
+func (t idTime) isPlausible(commitTime, endTime time.Time) bool {
+	return t > 0 && int64(t) >= commitTime.UnixMilli()-maxIDAge.Milliseconds() && int64(t) < endTime.UnixMilli()
 }
 
 // idInterval is inclusive. Its zero value is empty.

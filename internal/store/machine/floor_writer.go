@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
@@ -29,9 +30,10 @@ type FloorWriter struct {
 	Machine *Machine
 	// Commit proposes command and returns once Machine has applied it.
 	Commit func(command []byte) ([]api.AppendResult, error)
-	// RunStep and MemoryBytes are as in checkpoint.BuildOptions.
+	// RunStep, MemoryBytes and Now are as in checkpoint.BuildOptions.
 	RunStep     func(step func() error) error
 	MemoryBytes int
+	Now         time.Time
 }
 
 // RaiseFloors writes the checkpoints for the last block boundaries up to limits, and then commits those floors. The
@@ -101,7 +103,7 @@ func (w FloorWriter) writeCheckpoint(options checkpoint.BuildOptions) (_ checkpo
 		return checkpoint.Root{}, err
 	}
 	defer func() { err = errors.Join(err, spillFile.Close(), disk.Remove(path)) }()
-	options.SpillFile, options.MemoryBytes, options.RunStep = spillFile, w.MemoryBytes, w.RunStep
+	options.SpillFile, options.MemoryBytes, options.RunStep, options.Now = spillFile, w.MemoryBytes, w.RunStep, w.Now
 	options.AppendPages = func(pages [][]byte) (api.Position, error) {
 		return w.appendEvents(pageStreamSuffix, "CheckpointPage", pages)
 	}
