@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
 	"github.com/kolvana/realmlog/internal/consensus/core"
 	"github.com/kolvana/realmlog/internal/event"
@@ -69,6 +70,36 @@ func TestCheckpointKeepsTheLastEventOfAMetadataStream(t *testing.T) {
 	page, err := node.View().ReadStream(api.ReadStreamRequest{Stream: stream, Backward: true, Limit: 1})
 	require.NoError(t, err)
 	require.Equal(t, "last", page.Events[0].ID)
+}
+
+func TestSalvageHasAnOwnPrefixThatARestoreHasBroughtBack(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.AppendEvents("event", 2000)
+	r.Commit(r.uploadView())
+	require.NoError(t, r.RaiseFloor(r.View().ArchivedLog("hq").Catalog.End.Position))
+	request := api.BackupRequest{Realm: "hq", Stale: true}
+	manifest, _, err := r.View().PlanBackup(request)
+	require.NoError(t, err)
+	require.Positive(t, manifest.Floor().Position)
+
+	expected := r.Replay(api.ReadEventsRequest{Realm: "hq"})
+	restored := restoreBackup(t, r.Node, api.BackupRequest{}, "restored", "")
+	salvaged := restoreBackup(t, restored, request, "salvaged", "")
+	require.Zero(t, salvaged.View().Floor().Position)
+	for index, stored := range salvaged.Replay(api.ReadEventsRequest{Realm: "hq"})[:len(expected)] {
+		require.Equal(t, expected[index].ID, stored.ID)
+	}
+}
+
+func TestKnownIssueNewUUIDIsAcceptedAfterADeletionDuringAClockError(t *testing.T) {
+	// The clocks have stepped from correctTime to the commit times of the node, and return after the deletion.
+	node, correctTime := openSmallFiles(t, nil, nil), machinetest.StartTime.Add(-time.Hour)
+	require.Empty(t, tryAppend(node, "site/a", formatDatedID(correctTime, 1), false))
+	require.Empty(t, tryAppend(node, "site/a", formatDatedID(machinetest.StartTime, 1), false))
+	deleteEverything(t, node)
+	require.Empty(t, tryAppend(node, "site/a", "order-1", false))
+	code := tryAppend(node, "site/a", formatDatedID(correctTime.Add(time.Minute), 1), false)
+	knownissue.ExpectFailure(t, code == "", "the interval of the deleted IDs covers the time after the correction")
 }
 
 func TestRetryOfADeletedEventIsRefusedAndANewIDIsNot(t *testing.T) {

@@ -227,8 +227,12 @@ func (v *View) planPrefixBackup(found *source, mark event.Mark) (Manifest, []*ev
 	deleted, logName := eventlog.Range{First: 1, Last: manifest.Floor().Position}, Origin{Realm: found.realm, Number: found.number}.LogName()
 	// Only a realm that dials this one reads its deleted events from this realm's archive.
 	isReadable := v.machine.config.HasNoUplink && v.ArchivedLog(logName).Mark.Position >= deleted.Last
-	if found.name != v.machine.realm && !isReadable && found.log.EventLog().IsLocal(deleted) {
-		// This realm cannot tell that the origin's archive still exists, so the mirror may be the last copy of the deleted prefix.
+	if found.name == v.machine.realm {
+		// A restore from a full backup lowers the floor, and leaves the earlier checkpoint in the log.
+		isReadable = v.Floor().Position >= deleted.Last
+	}
+	if !isReadable && found.log.EventLog().IsLocal(deleted) {
+		// This realm cannot tell that the origin's archive still exists, so the log may be the last copy of the deleted prefix.
 		manifest.state.deleted = checkpoint.Root{}
 	}
 	return manifest, []*eventlog.Log{found.log.EventLog()}, cmp.Or(err, checkpointErr)
