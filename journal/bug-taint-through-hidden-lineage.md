@@ -47,5 +47,21 @@ The reason now decides, since only that passes through a filtered mirror (`TestC
 
 **Cost.** Up to 1,000 reads at headquarters for each such input, and one message and one stream for each contributing site. What a client's taint does reach now waits for the heal, as with visible lineage.
 
+## Reports that were skipped or never sent
+
+**A site that was upgraded after headquarters** had advanced its import cursor past the reports, and headquarters sends each only once. An independent model reviewer suspected it.
+On real processes, a site that went from 1387679 to 2644ca7 used the old forecast during a cut.
+Each scheduler of a site now reads its outbox at a filtered origin once more, from the cursor in `scheduler/rescan/ORIGIN/cursor`, and imports the missing reports.
+One rescan at the upgrade would not do: in a rolling upgrade, an earlier release can lead again afterwards.
+
+**A job that names an existing instance** as a constant input exports it without a want, so nothing caused a report. A change of such a job now does.
+
+**Tests.** `TestSiteImportsTheReportsThatItSkippedBeforeItsUpgrade` and `TestAncestorsAreReportedOnceAJobExportsAnExistingInstance`.
+
+**Cost.** A site reads each message twice, at up to 500 per poll after a change of leader. The first rescan reads the whole outbox, and a run that starts before it ends is not protected.
+A changed job repeats the reports of its constant inputs once per leader of headquarters.
+
 **Still open.** The confirmation remains the only protection for lineage beyond the limits, for lineage that passes through a second site, and for an instance
-that was built before the upgrade or its export, until a site wants it. `TestKnownIssueCutOffSiteUsesNothingThatItsTaintReachesThroughAnUnreportedAncestor` shows the last.
+that was built before the upgrade of headquarters or before the export of its prefix, until a site wants it. `TestKnownIssueCutOffSiteUsesNothingThatItsTaintReachesThroughAnUnreportedAncestor` shows the last.
+Two cures were rejected without being built. A sweep of all exported partitions sends one message per partition and contributing site, which no site can delete.
+A search through the mirror of a second site is incomplete whenever that mirror is behind, and would tell the first site which partitions the second reads.

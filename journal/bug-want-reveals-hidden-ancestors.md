@@ -22,3 +22,8 @@ So the same append creates and ends a local want `@cause:ID` with the whole outc
 **Tests.** `TestFailureOfAWantNamesNoHiddenInput` and `TestWantWithARedactedFailureIsRepeatedOnceItsInputIsBuilt`.
 
 **Cost.** One more failed want at headquarters for each such failure. A site's user needs headquarters for the error of a hidden job. Earlier outcomes keep their text.
+
+## Mixed fleets
+
+On real processes, six wants in cycles through hidden partitions of two and three realms all failed as cycles, with this release at headquarters and 8bd1efe, 1387679 or 2644ca7 at both sites, and the other way round.
+No hidden name reached a site while headquarters had this release.

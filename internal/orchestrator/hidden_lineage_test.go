@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/buildtest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
@@ -309,5 +310,64 @@ func TestReasonOfARebuildForALateEventNamesNoStreamOrPartition(t *testing.T) {
 				require.NotContains(t, string(stored.Data), "secret")
 			}
 		}
+	})
+}
+
+// requireBlockedDuringACut taints site/rollup/1 of runWithHiddenLineage during a cut, and checks that its hidden lineage blocks the partition name.
+func (r *testRealm) requireBlockedDuringACut(name string, setLinkState func(bool)) {
+	setLinkState(false)
+	advanceTime(time.Minute)
+	call(r.t, r.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+	id := r.createWant(name)
+	advanceTime(time.Minute)
+	r.requireBlocked(id, "realm hq has tainted hq/total, whose input site/rollup/1 is invalid")
+}
+
+// firstFormatStore reports format version 1, at which a realm skips the reports of hidden ancestors.
+type firstFormatStore struct{ api.Store }
+
+func (s firstFormatStore) Status(ctx context.Context) (api.Status, error) {
+	status, err := s.Store.Status(ctx)
+	status.FormatVersion = int(format.V1)
+	return status, err
+}
+
+func TestSiteImportsTheReportsThatItSkippedBeforeItsUpgrade(t *testing.T) {
+	runWithHiddenLineage(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
+		upgradedStore := site.settings.Store
+		// The second round starts from the cursor of the first.
+		for range 2 {
+			site.settings.Store = firstFormatStore{upgradedStore}
+			site.restartNode()
+			call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+			site.requireIdle()
+			site.settings.Store = upgradedStore
+			site.restartNode()
+			site.requireBlockedDuringACut("site/forecast", setLinkState)
+			setLinkState(true)
+			site.requireIdle()
+		}
+		reports := call(t, site.store.ListStreams, api.ListStreamsRequest{Prefix: model.NameAncestorStream("site", "hq.")}).Streams
+		require.Len(t, reports, 5, "one for each instance of hq/total")
+		for _, report := range reports {
+			require.Len(t, call(t, site.store.ReadStream, api.ReadStreamRequest{Stream: report.Stream}).Events, 1)
+		}
+	})
+}
+
+func TestAncestorsAreReportedOnceAJobExportsAnExistingInstance(t *testing.T) {
+	runWithHiddenLineage(t, func(t *testing.T, hq, site *testRealm, setLinkState func(bool)) {
+		var isExported atomic.Bool
+		hq.settings.HidesLineage = func(_ []string, name string) (bool, error) { return isExported.Load() && name == "hq/model", nil }
+		hq.restartNode()
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+		site.requireIdle()
+		isExported.Store(true)
+		job := newJob("outlook", "@hq/model")
+		job.Realms = []string{"site"}
+		hq.applyJobs(job)
+		advanceTime(time.Second)
+		site.build("site/outlook")
+		site.requireBlockedDuringACut("site/outlook", setLinkState)
 	})
 }

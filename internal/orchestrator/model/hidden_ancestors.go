@@ -64,6 +64,11 @@ func NameAncestorStream(realm, runID string) string {
 	return KindScheduler.Stream(realm, "ancestors/"+runID)
 }
 
+// NameRescanStream returns the stream of the ImportCursor up to which realm has every HiddenAncestors from origin.
+func NameRescanStream(realm, origin string) string {
+	return KindScheduler.Stream(realm, "rescan/"+origin+"/cursor")
+}
+
 // ReadHiddenAncestors returns the instances of realm that another realm has reported as ancestors of its run runID.
 func (r Reader) ReadHiddenAncestors(realm, runID string) ([]api.Instance, error) {
 	ancestors, _, err := ReadLatest[HiddenAncestors](r, NameAncestorStream(realm, runID), TypeAncestorsImported)

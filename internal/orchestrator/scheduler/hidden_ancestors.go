@@ -35,11 +35,32 @@ func (s *Scheduler) queueAncestorReport(name string) {
 	}
 }
 
+// queueJobInputReports queues the local constant inputs of the changed jobs that other realms run. Those are exported without a want, and may be built already.
+func (s *Scheduler) queueJobInputReports() {
+	for inputCount := 0; s.unreportedJobs.Len() > 0 && s.topology.Statuses != nil; {
+		job := s.state.Jobs[s.unreportedJobs.pop().Name]
+		if job == nil || job.Info.Realm != s.state.Realm {
+			continue
+		}
+		for _, realm := range s.topology.Mirrored {
+			if inputCount >= maxUnreportedPartitions || !job.Spec.AppliesTo(s.state.Realm, realm) {
+				continue
+			}
+			for _, input := range job.Spec.ListConstantInputs(realm) {
+				if inputCount++; partition.Realm(input) == s.state.Realm {
+					s.queueAncestorReport(input)
+				}
+			}
+		}
+	}
+}
+
 // planAncestorReports examines a partition in each round until the messages for all its inputs have committed.
 func (s *Scheduler) planAncestorReports() {
 	if s.environment.HidesLineage == nil || !s.state.HasRemoteInputs || s.topology.FormatVersion == format.V1 {
-		s.unreported = keyQueue{}
+		s.unreported, s.unreportedJobs = keyQueue{}, keyQueue{}
 	}
+	s.queueJobInputReports()
 	if !s.hasEpoch || s.topology.Statuses == nil || s.reporting.Len()+s.unreported.Len() == 0 {
 		return
 	}

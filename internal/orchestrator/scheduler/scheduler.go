@@ -128,6 +128,8 @@ type Scheduler struct {
 	// reportedRuns has the run IDs of the inputs for which they have been sent.
 	unreported, reporting keyQueue
 	reportedRuns          *simplelru.LRU[string, struct{}]
+	// unreportedJobs has the changed jobs whose constant inputs are not in unreported yet.
+	unreportedJobs keyQueue
 	plan
 
 	environment Environment
@@ -174,6 +176,8 @@ type plan struct {
 	auditedCount   int
 	deliveryTimers map[string]deliveryTimer
 	barrier        taintBarrier
+	// rescans is keyed by origin.
+	rescans map[string]*outboxRescan
 	// retiredInputs has the instances for which taintConsumersOfRetiredRealms has created a taint.
 	retiredInputs map[api.Instance]bool
 	// retiredBackfills starts again when a realm is closed.
@@ -281,6 +285,7 @@ func (s *Scheduler) planRound() {
 	}
 	if isPollDue {
 		changesJobs = s.planImports()
+		s.importSkippedAncestors()
 		s.planSchedules()
 		s.publishQuarantines()
 		s.publishOpenItems()
@@ -355,6 +360,7 @@ func (s *Scheduler) resetPlan(now time.Duration) {
 		comparedCatalogs: make(map[string]model.ImportCursor),
 		retiredInputs:    make(map[api.Instance]bool),
 		audits:           make(map[string]*audit),
+		rescans:          make(map[string]*outboxRescan),
 		deliveryTimers:   make(map[string]deliveryTimer),
 		remoteDeadlines:  keyedHeap[time.Time]{compare: time.Time.Compare},
 
@@ -391,6 +397,7 @@ func (s *Scheduler) markDirty(key model.Key) {
 		}
 	case model.KindJob:
 		s.hasJobChange = true
+		s.unreportedJobs.push(key)
 	case model.KindPresence:
 		delete(s.renewalAges, key.Name)
 	case model.KindWorker, model.KindScheduler:
