@@ -216,8 +216,8 @@ func (b *Batch) EndRun(id string, run *RunScheduled, expected api.Version, outco
 		record.Inputs = run.ListInputInstances()
 		record.OmittedInputs, record.Message = run.OmittedInputs, run.Warning
 	}
-	// A taint of an input must also find the consumer that has finally failed on its content.
-	if state == api.PartitionBuilt || state == api.PartitionFailed && record.EndsWants && outcome.mayDependOnInputs() {
+	// A taint of an input must also find the consumer that has finally failed on its content, or has reported further inputs because of it.
+	if state == api.PartitionBuilt || outcome.Reason == ReasonMissingInputs || state == api.PartitionFailed && record.EndsWants && outcome.mayDependOnInputs() {
 		for _, input := range run.Inputs {
 			b.Add(KindConsumer.Stream(b.realm, input.RunID), api.AnyVersion, TypeInstanceConsumed, api.Instance{Partition: run.Partition, RunID: id})
 			if state == api.PartitionBuilt && partition.Realm(input.Partition) == b.realm {

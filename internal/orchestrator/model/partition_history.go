@@ -2,6 +2,9 @@ package model
 
 import "github.com/kolvana/realmlog/api"
 
+// maxSearchedRecords bounds a search of the records of a partition that follow a failed run.
+const maxSearchedRecords = 64
+
 // IsUnreadable reports whether err says that this realm has no copy of a stream: its name
 // is invalid, its realm is not mirrored, that realm does not export it, or its events are lost.
 func IsUnreadable(err error) bool {
@@ -54,18 +57,21 @@ func (r Reader) findBuiltVersion(instance api.Instance) (api.Version, error) {
 // A taint that rebuilds also affects a partition that has failed, and one that has not been built since an earlier taint.
 // The result is then the record of its last successful run, so that the cascade also rebuilds that run's consumers.
 func (r Reader) FindTaintedRecord(instance api.Instance, head PartitionHead, rebuilds bool) (*PartitionRecord, error) {
-	record := head.PartitionRecord
+	record, endState := head.PartitionRecord, api.PartitionState("")
 	if head.recordedState != api.PartitionBuilt {
 		if !rebuilds || head.IsSealed || head.State == api.PartitionBuilding || head.Version == api.NoStream {
 			return nil, nil
 		}
 		built, _, err := ReadLatest[PartitionRecord](r, PartitionStream(instance.Partition), TypePartitionBuilt)
+		if err == nil && instance.RunID != "" && instance.RunID != built.RunID {
+			endState, err = r.findUnsuccessfulEnd(instance, head)
+		}
 		switch {
 		case err != nil:
 			return nil, err
 		case built.RunID != "":
 			record = built
-		case head.State == api.PartitionMissing:
+		case head.State == api.PartitionMissing && endState != api.PartitionFailed:
 			return nil, nil
 		default:
 			// The failed run may have reported an invalid name in DiscoveredInputs, which would also fail the rebuild.
@@ -75,9 +81,41 @@ func (r Reader) FindTaintedRecord(instance api.Instance, head PartitionHead, reb
 	if !record.isWithinLimits() {
 		record = PartitionRecord{}
 	}
-	isFailedRun := head.recordedState == api.PartitionFailed && instance.RunID == head.RunID
-	if instance.RunID != "" && instance.RunID != record.RunID && !isFailedRun {
+	if instance.RunID != "" && instance.RunID != record.RunID && endState == "" {
 		return nil, nil
 	}
 	return &record, nil
+}
+
+// findUnsuccessfulEnd returns the state in which the run of instance has left its partition, whose current record is head.
+// It returns "" if the partition has been built or tainted since.
+func (r Reader) findUnsuccessfulEnd(instance api.Instance, head PartitionHead) (_ api.PartitionState, err error) {
+	for record := head; err == nil && record.Version > max(0, head.Version-maxSearchedRecords); record, err = r.ReadPartitionAt(instance.Partition, record.Version-1) {
+		if record.recordedState == api.PartitionBuilt || record.recordedState == api.PartitionTainted {
+			break
+		}
+		if record.RunID == instance.RunID {
+			return record.recordedState, nil
+		}
+	}
+	return "", IgnoreLost(err)
+}
+
+// IsBuiltSince reports whether the partition name has had an instance since the run runID, or since position of its realm.
+// Either may be the zero value.
+func (r Reader) IsBuiltSince(name, runID string, position api.Position) (bool, error) {
+	record, err := r.ReadPartition(name)
+	for isBuilt, lastVersion := false, record.Version; err == nil && record.Version > lastVersion-maxSearchedRecords; record, err = r.ReadPartitionAt(name, record.Version-1) {
+		if runID != "" && record.RunID == runID || position > 0 && record.Position <= position {
+			return isBuilt, nil
+		}
+		isBuilt = isBuilt || record.recordedState == api.PartitionBuilt
+		if record.Version <= 0 {
+			return isBuilt && position > 0, nil
+		}
+	}
+	if IsUnreadable(err) {
+		err = nil
+	}
+	return false, err
 }

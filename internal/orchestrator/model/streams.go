@@ -31,7 +31,7 @@ const (
 	// KindOutput and KindLog have a run ID, and hold chunks of bytes.
 	KindOutput Kind = "output"
 	KindLog    Kind = "log"
-	// KindConsumer has the ID of a run of any realm, and lists the local instances built from its output, and the last attempts that have failed on it.
+	// KindConsumer has the ID of a run of any realm, and lists the local instances built from its output, the last attempts that have failed on it, and the runs that have read it and reported missing inputs.
 	KindConsumer Kind = "consumer"
 	// KindWorker has a worker name, and holds its registrations.
 	KindWorker Kind = "worker"

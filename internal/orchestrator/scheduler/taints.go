@@ -144,7 +144,7 @@ func (t *taintStep) taintInstance(instance api.Instance) error {
 	stream := model.PartitionStream(instance.Partition)
 	message := model.FormatTaintMessage(t.taint.ID, cmp.Or(t.formatReason(), "no reason given"))
 	head, err := t.reader.ReadPartition(instance.Partition)
-	isHandled := !head.IsInstance(head.RunID) && (head.Message == message || t.isRebuilding(instance.Partition))
+	isHandled := !head.IsInstance(head.RunID) && (head.Message == message || t.isRebuilding(instance.Partition, head))
 	// A consumer whose tick is not due stays tainted when its input is rebuilt.
 	isHandled = isHandled || instance.RunID != "" && isRetracted(head)
 	if err != nil || isHandled || t.batch.Contains(stream) {
@@ -182,7 +182,15 @@ func (t *taintStep) selectDiscoveredInputs(name string, record *model.PartitionR
 	return record.DiscoveredInputs, nil
 }
 
-func (t *taintStep) isRebuilding(name string) bool {
+// isRebuilding reports whether the partition name, whose current record is head, gets a run that reflects the taint.
+// A deferred failure gets none, and inputs that the last run has reported as missing can fail before the next.
+func (t *taintStep) isRebuilding(name string, head model.PartitionHead) bool {
 	target := t.state.Targets[name]
-	return target != nil && slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return want.Source == model.SourceTaint })
+	if target == nil || target.DeferredFailure != nil {
+		return false
+	}
+	if head.State == api.PartitionMissing && len(target.DiscoveredInputs) > 0 {
+		return target.HasNewRebuildWant()
+	}
+	return slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return want.Source == model.SourceTaint })
 }
