@@ -12,4 +12,6 @@ It does not depend on the stale mark, which can follow the failure.
 **Cost.** Such a want repeats the attempts even if no event has arrived. A want for a consumer still fails with its input, and is requested again once that is rebuilt.
 
 An independent model tester showed the same for a consumer of such a job. In a realm with sources, a later want now outlasts the last attempt of any job with inputs (`TestWantOfAConsumerDoesNotFailByARunThatPrecedesItsSourceEvent`).
-By reading, a want that only waits for such a partition as its input still fails with it.
+
+A want that only waited for such a partition as its input still failed with it, as a third tester showed. In a realm with sources, the failure of an input now ends only the wants from before the start of the failed run.
+A later want of a client or another realm requests the input again (`TestWantDoesNotFailByARunOfAnInputThatPrecedesItsSourceEvent`). The scheduler decides this, so the folded state does not change.

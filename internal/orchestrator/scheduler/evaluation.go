@@ -50,6 +50,7 @@ func (s *Scheduler) hasPendingPartitions() bool {
 // enqueueChanges moves the dirty keys and the due timers into the queues that are ordered by rank.
 func (s *Scheduler) enqueueChanges() {
 	clear(s.remoteHeads)
+	clear(s.failureHistories)
 	if s.hasJobChange {
 		s.hasJobChange, s.ready = false, readyQueues{}
 		for _, v := range s.vertices {

@@ -14,7 +14,9 @@ import (
 func (s *Scheduler) awaitInputs(parent *vertex, target *model.Target, missing []string) error {
 	var known []*vertex
 	for index, name := range missing {
-		if failure, found := s.state.FindInputFailure(target, name); found {
+		if failure, found, err := s.findInputFailure(target, name); err != nil {
+			return err
+		} else if found {
 			s.failUntilBuilt(parent.name, name, failure)
 			return nil
 		}
@@ -139,7 +141,17 @@ func (s *Scheduler) resolveInput(input *vertex) error {
 		return err
 	case head.State == api.PartitionBuilt || api.CodeOf(err) == api.CodeUnknownRealm:
 		s.releaseWaiters(input)
-	case len(wants) > 0 || s.reportFailure(input):
+	case len(wants) == 0:
+		return s.requestInput(input, isLocal)
+	}
+	return nil
+}
+
+// requestInput creates the want for input, unless a waiter has yet to act on the failure of the last one.
+func (s *Scheduler) requestInput(input *vertex, isLocal bool) error {
+	switch hasFailed, err := s.reportFailure(input); {
+	case hasFailed || err != nil:
+		return err
 	case isLocal:
 		rank := *input.inherited.rank
 		rank.Ancestors = []string{input.inherited.parent.name}
@@ -161,18 +173,20 @@ func (s *Scheduler) releaseWaiters(input *vertex) {
 }
 
 // reportFailure enqueues the waiters that were waiting when input failed, and reports whether there is one.
-func (s *Scheduler) reportFailure(input *vertex) (found bool) {
+func (s *Scheduler) reportFailure(input *vertex) (found bool, _ error) {
 	if _, hasFailed := s.state.InputFailures[input.name]; !hasFailed {
-		return false
+		return false, nil
 	}
 	s.budget -= len(input.waiters) / edgesPerUnit
 	for waiter := range input.waiters {
-		if _, isAffected := s.state.FindInputFailure(s.state.Targets[waiter.name], input.name); isAffected {
+		if _, isAffected, err := s.findInputFailure(s.state.Targets[waiter.name], input.name); err != nil {
+			return false, err
+		} else if isAffected {
 			found, waiter.resolved = true, nil
 			s.enqueue(waiter)
 		}
 	}
-	return found
+	return found, nil
 }
 
 func (s *Scheduler) createInputWant(name string, rank, sentRank *model.Rank) *model.Batch {

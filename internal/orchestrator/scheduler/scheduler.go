@@ -155,6 +155,8 @@ type plan struct {
 	unresolved  map[string]bool
 	localHeads  *simplelru.LRU[string, model.PartitionHead]
 	remoteHeads map[string]model.PartitionHead
+	// failureHistories caches the results of readFailureHistory for one round, by input.
+	failureHistories map[string]failureHistory
 	// deferredFailures has the partitions whose target has a model.DeferredFailure.
 	deferredFailures map[string]bool
 
@@ -353,6 +355,7 @@ func (s *Scheduler) resetPlan(now time.Duration) {
 		vertices:         make(map[string]*vertex),
 		unresolved:       make(map[string]bool),
 		deferredFailures: make(map[string]bool),
+		failureHistories: make(map[string]failureHistory),
 		localHeads:       localHeads,
 		remoteHeads:      make(map[string]model.PartitionHead),
 		timers:           keyedHeap[time.Time]{compare: time.Time.Compare},

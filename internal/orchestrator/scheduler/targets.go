@@ -274,6 +274,7 @@ func (s *Scheduler) scheduleRun(name string, ready *candidate, worker *model.Wor
 	batch.Require(model.KindWorker.Stream(s.state.Realm, worker.Name), worker.Version)
 	batch.Require(s.state.NameCancelStream(), s.state.CancelVersion)
 	s.requestOmittedInputs(batch, run)
+	s.resumeFailedWant(batch, name)
 	if len(run.Inputs) > 0 {
 		s.queueAncestorReport(name)
 	}
