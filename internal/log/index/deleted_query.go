@@ -16,6 +16,22 @@ func (x *Index) ListLocalStreams(prefix, after string, count int, limit api.Posi
 	return names, err
 }
 
+// FindRemoteHead is Head that asks only the Remote, and only for the positions from first to limit. The range may be empty.
+func (x *Index) FindRemoteHead(stream string, first, limit api.Position) (Head, error) {
+	if first > limit {
+		return absentHead, nil
+	}
+	return x.newRemoteSpan(first, limit).findHead(stream, limit)
+}
+
+// ListRemoteStreams is ListStreams with the restrictions of FindRemoteHead.
+func (x *Index) ListRemoteStreams(prefix, after string, count int, first, limit api.Position) ([]string, error) {
+	if first > limit {
+		return nil, nil
+	}
+	return x.newRemoteSpan(first, limit).listStreams(listQuery{prefix: prefix, after: after, count: count, limit: limit})
+}
+
 // HasEventWithin reports whether stream has an event from position first to last, which must all be local.
 func (x *Index) HasEventWithin(stream string, first, last api.Position) (bool, error) {
 	head, err := x.FindLocalHead(stream, last)

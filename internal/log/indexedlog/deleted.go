@@ -80,9 +80,17 @@ func (l *Log) FindRetainedHead(deleted *checkpoint.Checkpoint, stream string, li
 	return summary.Head, err
 }
 
+// findRemoteTailStart returns the first position that follows both the floor and the local events. Only the Locator can have it.
+func (l *Log) findRemoteTailStart(deleted *checkpoint.Checkpoint) api.Position {
+	return max(deleted.Floor.Position, l.End()) + 1
+}
+
 func (l *Log) findHead(deleted *checkpoint.Checkpoint, stream string, limit api.Position) (head Head, err error) {
 	floor, isOmitted, isUnknown := deleted.Floor.Position, false, false
 	if floor > 0 {
+		if head, err = l.index.FindRemoteHead(stream, l.findRemoteTailStart(deleted), min(limit, l.remote.End())); err != nil || head.Version != api.NoStream {
+			return head, err
+		}
 		head, err = l.FindRetainedHead(deleted, stream, max(limit, floor))
 		if err == nil && head.Version == api.NoStream {
 			isOmitted, err = l.IsOmitted(deleted, stream, l.End())
@@ -167,17 +175,18 @@ func (l *Log) readLeadingVersions(deleted *checkpoint.Checkpoint, versions versi
 	return events, err
 }
 
-// listRetainedStreams is ListStreams without the Locator, and so without the omitted streams.
+// listRetainedStreams is ListStreams without the Locator for the deleted prefix, and so without the omitted streams.
 func (l *Log) listRetainedStreams(deleted *checkpoint.Checkpoint, prefix, after string, count int, limit api.Position) (streams []api.StreamInfo, _ error) {
 	for len(streams) < count {
 		missingCount := count - len(streams)
+		remote, remoteErr := l.index.ListRemoteStreams(prefix, after, missingCount, l.findRemoteTailStart(deleted), limit)
 		local, localErr := l.index.ListLocalStreams(prefix, after, missingCount, limit)
 		summarized, err := deleted.ListStreams(prefix, after, missingCount)
-		err = cmp.Or(localErr, err)
+		err = cmp.Or(remoteErr, localErr, err)
 		if err != nil {
 			return nil, err
 		}
-		names := slices.Compact(slices.Sorted(slices.Values(append(local, summarized...))))
+		names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(remote, local, summarized))))
 		for _, after = range names[:min(missingCount, len(names))] {
 			// The index of a node that has not deleted its files yet still has the omitted streams.
 			isOmitted, err := l.IsOmitted(deleted, after, l.End())

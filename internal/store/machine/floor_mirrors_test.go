@@ -8,6 +8,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
+	"github.com/kolvana/realmlog/internal/log/placement"
 	"github.com/kolvana/realmlog/internal/store/machine"
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
@@ -34,4 +35,38 @@ func TestFilteredCopyIsDeletedOnlyOnceItsOriginHasArchivedIt(t *testing.T) {
 
 	node.Commit(machine.EncodeAcceptances([]machine.Acceptance{{Origin: "site", History: laterHistory}}))
 	require.EqualValues(t, 600, planLimit(history.Prefix{History: laterHistory, End: 600}), "that history continues the mirror")
+}
+
+func TestFullNodeReadsTheStreamsOfAMirrorAboveItsFloor(t *testing.T) {
+	origin, holder := machinetest.NewRealm(t, "hq", 0), openSmallFiles(t, nil, nil)
+	origin.Commit(machine.EncodeAppend(machinetest.NewAppend("hq/deleted", "first")))
+	origin.AppendEvents("event", 2000)
+	holder.Mirror(origin, origin.View().Position())
+	require.NoError(t, holder.RaiseFloors(map[string]api.Position{"hq.0": origin.View().Position()}))
+	origin.Commit(machine.EncodeAppend(machinetest.NewAppend("hq/order", "first")))
+	holder.Mirror(origin, origin.View().Position())
+	require.NoError(t, holder.DeleteFiles())
+
+	full := machinetest.Open(t, machine.Config{Realm: "site", CallPeers: func(_ placement.Copyset, request []byte) ([]byte, error) {
+		return holder.ServeSegmentRequest(request)
+	}})
+	full.RealmID = holder.RealmID
+	for _, entry := range holder.Entries {
+		full.Commit(entry.Commands...)
+	}
+	view := full.View().WithRemoteMirrors()
+	for _, stream := range []string{"hq/sensor-1", "hq/order"} {
+		request := api.ReadStreamRequest{Stream: stream, Backward: true, Limit: 5}
+		expected, err := holder.View().ReadStream(request)
+		require.NoError(t, err)
+		page, err := view.ReadStream(request)
+		require.NoError(t, err)
+		require.Equal(t, expected, page)
+	}
+	request := api.ListStreamsRequest{Prefix: "hq/"}
+	expected, err := holder.View().ListStreams(request)
+	require.NoError(t, err)
+	list, err := view.ListStreams(request)
+	require.NoError(t, err)
+	require.Equal(t, expected, list)
 }

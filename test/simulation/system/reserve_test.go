@@ -11,6 +11,7 @@ import (
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 	"github.com/kolvana/realmlog/internal/store/machine"
+	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 	"github.com/kolvana/realmlog/test/simulation"
 )
 
@@ -98,4 +99,36 @@ func TestFullNodeDeletesFilesThatWereReleasedWhileItWasCutOff(t *testing.T) {
 	})
 	headquarters.Network.Heal()
 	headquarters.waitUntilFirstFileIsDeleted(lagging[0])
+}
+
+func TestNodeBelowItsReserveReadsStreamsAboveTheFloorOfAMirror(t *testing.T) {
+	const stream = "hq/probe"
+	f := newFleet(t, *simulation.FirstSeed)
+	headquarters, site := f.addRealm("hq", 1), f.addRealm("site", 3)
+	site.minFreeBytes, headquarters.filteredRealms = reserveBytes, []*realm{site}
+	site.retention = retention{archive: machinetest.NewRealm(t, "archive", 0), floors: map[string]api.Position{}, checkpointAppends: map[string][]api.StreamAppend{}}
+	f.addUplink(site, headquarters)
+	f.bootstrapRealms()
+	follower := simulation.ExcludeNodes(site.Nodes, site.FindLeader())[0]
+	full := site.servers[follower]
+	readMirror := func() machine.Origin {
+		origin, _ := full.View().Origin("hq")
+		return origin
+	}
+	for range 3 {
+		headquarters.requireAppend(blockBytes)
+	}
+	site.waitUntil("the mirror has a floor", func() bool { return readMirror().Deleted.Floor.Position > 0 })
+	site.fillDisk(follower)
+	headquarters.requireAppend(0)
+	f.RunFor(10 * time.Second)
+	require.Less(t, full.ReadablePosition("hq"), readMirror().Watermark.Position)
+
+	require.NoError(t, full.reserve.ReadWithFallback(full.View(), func(view *machine.View) error {
+		page, err := view.ReadStream(api.ReadStreamRequest{Stream: stream, Backward: true, Limit: 1})
+		if err == nil {
+			require.Equal(t, headquarters.history.findLastVersion(stream), page.LastVersion)
+		}
+		return err
+	}))
 }
