@@ -17,4 +17,4 @@ The last two apply only without an uplink. With one, the upload reads the prefix
 **Tests.** `TestRealmWithoutMirrorsKeepsItsArchivedEventsInARestoreOfItsOwnLog` and `TestHeadquartersArchivesAgainAfterARestoreOfALogWithoutItsDeletedPrefix` fail without the fix.
 
 **Cost.** A file with a floor that the restore point does not match is now refused, as for a realm with mirrors.
-In the last form, the lost events are `unavailable` instead of `events_deleted`, and copying the old objects back does not help, because no key of theirs is known (`TestKnownIssueUnrecordedPrefixIsReadableOnceItsObjectsAreCopiedBack`). A search at read time was not tried.
+In the last form, the lost events are `unavailable` instead of `events_deleted` until [their objects are copied back](bug-copied-back-segments-unused.md).

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"context"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -201,9 +203,11 @@ func TestHeadquartersArchivesAgainAfterARestoreOfALogWithoutItsDeletedPrefix(t *
 			local.requireSuccess("hq", "backup", "--realm", "hq", path)
 			local.appendEvents("hq", 1)
 			local.replaceAllDisks("hq")
+			directory, lostArchive := strings.TrimPrefix(local.url, "file://"), t.TempDir()
 			if isArchiveLost {
+				require.NoError(t, os.CopyFS(lostArchive, os.DirFS(directory)))
 				local.unmountArchive()
-				require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
+				require.NoError(t, os.WriteFile(filepath.Join(directory, "new-archive"), nil, 0o600))
 			}
 			local.runRestore("hq", path, "--yes", "--ignore-copies", "*")
 			local.deleteCurrentEvents("hq")
@@ -215,9 +219,15 @@ func TestHeadquartersArchivesAgainAfterARestoreOfALogWithoutItsDeletedPrefix(t *
 			if isArchiveLost {
 				_, err := newSingleAttemptClient(t, local.Fleet, "hq-1").ReadEvents(t.Context(), api.ReadEventsRequest{Realm: "hq"})
 				require.ErrorContains(t, err, "from the archive")
-			} else {
-				require.Equal(t, expected, formatEventLines(local.replay("hq-1", "hq"))[:len(expected)])
+				paths, err := fs.Glob(os.DirFS(lostArchive), "hq/*/segments")
+				require.NoError(t, err)
+				require.NoError(t, os.CopyFS(filepath.Join(directory, paths[0]), os.DirFS(filepath.Join(lostArchive, paths[0]))))
+				harness.WaitUntil(t, func(ctx context.Context) error {
+					_, err := local.NewClient("hq").ReadEvents(ctx, api.ReadEventsRequest{Realm: "hq"})
+					return err
+				})
 			}
+			require.Equal(t, expected, formatEventLines(local.replay("hq-1", "hq"))[:len(expected)])
 		})
 	}
 }

@@ -81,22 +81,34 @@ func TestLostArchivesAreReadAndVerifiedOnceTheirSegmentsAreCopiedBack(t *testing
 	}
 }
 
-func TestKnownIssueNewArchiveKeepsTheSegmentsOfACopyFromBeforeARestore(t *testing.T) {
-	t.Parallel()
-	for _, isRestored := range []bool{false, true} {
-		f := newSensorFixture(t, 3300)
-		f.inherited = f.archiveAndClean(f.newWriter(), 1100).Catalog
-		floor, earlierCopy := f.inherited.End.Position, f.copyObjects("")
-		if isRestored {
-			f.history = 2 * testHistory
-		}
-		f.inherited = f.archiveAndClean(f.newWriter(), 2200).Catalog
-		f.startNewArchive(earlierCopy, floor, 3300)
-		_, err := f.newReader(0, false).FindSegment(f.inherited, 1)
-		if isRestored {
-			knownissue.ExpectFailure(t, err == nil, "a new archive does not use the segments that it has from an earlier history")
-		} else {
-			require.NoError(t, err)
-		}
+// continueEarlierCopy makes a copy with 1,100 events the new archive, and returns the error of a search for the first event.
+func continueEarlierCopy(t *testing.T, isRestored, hasGap bool) error {
+	f := newSensorFixture(t, 3300)
+	f.inherited = f.archiveAndClean(f.newWriter(), 1100).Catalog
+	floor, earlierCopy := f.inherited.End.Position, f.copyObjects("")
+	if isRestored {
+		f.history = 2 * testHistory
 	}
+	f.inherited = f.archiveAndClean(f.newWriter(), 2200).Catalog
+	if hasGap {
+		floor = f.inherited.End.Position
+	}
+	f.startNewArchive(earlierCopy, floor, 3300)
+	if !hasGap {
+		f.requireRestorable(3300)
+	}
+	_, err := f.newReader(0, false).FindSegment(f.inherited, 1)
+	return err
+}
+
+func TestNewArchiveKeepsTheSegmentsOfACopyFromBeforeARestore(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, continueEarlierCopy(t, false, false))
+	require.NoError(t, continueEarlierCopy(t, true, false))
+}
+
+func TestKnownIssueNewArchiveKeepsTheSegmentsOfACopyFromBeforeARestoreAndALaterDeletion(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, continueEarlierCopy(t, false, true))
+	knownissue.ExpectFailure(t, continueEarlierCopy(t, true, true) == nil, "no chain hash connects the segments of an earlier history with the local events")
 }

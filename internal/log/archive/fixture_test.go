@@ -33,13 +33,15 @@ type fixture struct {
 	archivedHistory api.HistoryID
 	// recorded is Source.Recorded.
 	recorded event.Mark
+	// logName is the Source.Name of tryArchive.
+	logName string
 }
 
 func newFixture(t testing.TB, events []api.Event) *fixture {
 	log, err := indexedlog.Open(vfs.NewMemory(), "/log", indexedlog.Options{})
 	require.NoError(t, err)
 	require.NoError(t, log.Append(events))
-	return &fixture{t: t, store: new(objectstoretest.Memory), log: log, events: events, history: testHistory, segmentBytes: 1}
+	return &fixture{t: t, store: new(objectstoretest.Memory), log: log, events: events, history: testHistory, segmentBytes: 1, logName: "site.0"}
 }
 
 func newSensorFixture(t testing.TB, eventCount int) *fixture {
@@ -63,7 +65,7 @@ func (f *fixture) tryArchive(writer *Writer, end api.Position) error {
 	mark, err := f.log.MarkAt(end)
 	require.NoError(f.t, err)
 	_, err = writer.Archive(f.t.Context(), Snapshot{
-		Sources:         []Source{{Name: "site.0", Events: f.log.EventLog(), End: mark, IsIndexed: true, Inherited: f.inherited, Recorded: f.recorded}},
+		Sources:         []Source{{Name: f.logName, Events: f.log.EventLog(), End: mark, IsIndexed: true, Inherited: f.inherited, Recorded: f.recorded}},
 		ArchivedHistory: f.archivedHistory,
 		EncodeState:     func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false },
 	})

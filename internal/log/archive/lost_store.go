@@ -181,7 +181,11 @@ func (u *logUpload) skipLostPrefix(ctx context.Context) error {
 	case !u.source.hasDeletedAfter(end):
 		return nil
 	case u.source.Deleted.Position <= u.source.Inherited.End.Position && u.isNewArchive:
-		return u.startAfterLostCatalog(ctx, u.source.Inherited.lastKey)
+		key, err := u.findDeletedPrefix(ctx)
+		if err != nil {
+			return err
+		}
+		return u.startAfterLostCatalog(ctx, cmp.Or(key, u.source.Inherited.lastKey))
 	case end == 0 && u.source.Inherited.End.Position == 0 && u.source.HasNoOtherSource:
 		return u.recoverUnrecordedPrefix(ctx)
 	}
@@ -217,7 +221,7 @@ func (u *logUpload) recoverUnrecordedPrefix(ctx context.Context) error {
 	if !isNewArchive {
 		return cmp.Or(err, ErrMissing)
 	}
-	return u.startAfterLostCatalog(ctx, u.directory+segmentsDirectory+"unknown")
+	return u.startAfterLostCatalog(ctx, u.directory+unknownSegmentKey)
 }
 
 // startAfterLostCatalog keeps the segments that the catalog has, as in an earlier copy of the archive.
@@ -239,7 +243,9 @@ func (u *logUpload) startAfterLostCatalog(ctx context.Context, lostKey string) e
 	if err := u.createObject(ctx, key+pageSuffix, encodePage(append(slices.Clip(page), lost))); err != nil {
 		return err
 	}
-	slog.Warn("the new archive lacks the events that only the lost one had", "log", u.source.Name, "first_lost_position", lost.After.Position+1, "last_lost_position", deleted.Position)
+	if _, err := u.config.Reader.WithEmptyCache(ctx).loadPage(lostKey); err != nil {
+		slog.Warn("the new archive lacks the events that only the lost one had", "log", u.source.Name, "first_lost_position", lost.After.Position+1, "last_lost_position", deleted.Position)
+	}
 	catalog.End, catalog.lastKey, u.log.pieces, *u.scan = deleted, key, nil, segmentScan{last: deleted.Position}
 	return nil
 }

@@ -172,7 +172,7 @@ func (r *Reader) findSegmentPath(catalog Catalog, position api.Position) (_ Entr
 	for found.level > 0 {
 		load, maxLevel := r.loadPage, found.level-1
 		if found.level == lostCatalogLevel {
-			load = r.loadLostPage
+			load = func(string) ([]Entry, error) { return r.loadLostPage(found) }
 			// The lost archive may itself have replaced one. Only a corrupt page forms a cycle.
 			if !slices.ContainsFunc(lostEntries, func(lost Entry) bool { return lost.Key == found.Key }) {
 				maxLevel = lostCatalogLevel

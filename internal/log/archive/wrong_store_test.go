@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,7 +14,9 @@ import (
 
 	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/event"
 	"github.com/kolvana/realmlog/internal/log/eventlog"
+	"github.com/kolvana/realmlog/internal/log/eventlog/eventlogtest"
 	"github.com/kolvana/realmlog/internal/objectstore"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 )
@@ -122,11 +125,17 @@ func TestTwoUnmountsDuringOneUploadCommitNothing(t *testing.T) {
 	require.NoError(t, config.Reader.Verify(t.Context(), point.Logs, 1, skipPacing))
 }
 
-func TestKnownIssueUnrecordedPrefixIsReadableOnceItsObjectsAreCopiedBack(t *testing.T) {
+func TestUnrecordedPrefixIsReadableOnceItsObjectsAreCopiedBack(t *testing.T) {
 	t.Parallel()
-	f := newSensorFixture(t, 1100)
-	deleted := f.archiveAndClean(f.newWriter(), 1100).Catalog.End
-	lost, lostKeys := f.store, f.listKeys("")
+	f, lost, other := newSensorFixture(t, 2200), newSensorFixture(t, 2200), newFixture(t, eventlogtest.GenerateSensorEvents(2, 2200))
+	// The segments of another fleet have the same positions, and precede the lost ones in a listing.
+	other.history = testHistory / 2
+	for _, archived := range []*fixture{other, lost} {
+		archived.logName = "hq"
+		require.NoError(t, archived.tryArchive(archived.newWriter(), 2200))
+	}
+	deleted, err := f.log.EventLog().FindBlockBoundary(1100)
+	require.NoError(t, err)
 	restored, err := eventlog.Open(vfs.NewMemory(), "/log", eventlog.Options{})
 	require.NoError(t, errors.Join(err, restored.SkipTo(deleted), restored.Append(f.events[deleted.Position:])))
 	end, err := restored.MarkAt(restored.End())
@@ -134,16 +143,23 @@ func TestKnownIssueUnrecordedPrefixIsReadableOnceItsObjectsAreCopiedBack(t *test
 	f.store, f.history = new(objectstoretest.Memory), 2*testHistory
 	require.NoError(t, f.store.Create(t.Context(), newArchiveKey, nil))
 	logs, err := f.newWriter().Archive(t.Context(), Snapshot{
-		Sources:     []Source{{Name: "site.0", Events: restored, End: end, Deleted: deleted, HasNoOtherSource: true}},
+		Sources:     []Source{{Name: "hq", Events: restored, End: end, Deleted: deleted, HasNoOtherSource: true}},
 		EncodeState: func([]Log) []byte { return nil }, IsStateChanged: func([]byte) bool { return false },
 	})
 	require.NoError(t, err)
-	for _, key := range lostKeys {
-		content, err := lost.Read(t.Context(), key)
-		require.NoError(t, errors.Join(err, f.store.Create(t.Context(), key, content)))
+	reader := f.newReader(0, false)
+	for _, copied := range []*fixture{other, lost} {
+		_, err = reader.FindSegment(logs[0].Catalog, 1)
+		require.True(t, event.IsLost(err), err)
+		for _, key := range copied.listKeys(segmentsDirectory) {
+			content, err := copied.store.Read(t.Context(), key)
+			require.NoError(t, errors.Join(err, f.store.Create(t.Context(), key, content)))
+		}
 	}
-	_, err = f.newReader(0, false).FindSegment(logs[0].Catalog, 1)
-	knownissue.ExpectFailure(t, err == nil, "a log that was restored without its catalog knows no key of the lost archive")
+	loaded, err := reader.LoadLog(logs[0])
+	require.NoError(t, err)
+	eventlogtest.RequireEvents(t, loaded.EventLog(), f.events)
+	require.NoError(t, reader.Verify(t.Context(), logs, math.MaxInt, skipPacing))
 }
 
 func TestKnownIssueNothingIsArchivedToAMountPointThatTheRealmCannotTellFromItsArchive(t *testing.T) {
