@@ -12,6 +12,7 @@ The simulation did not show a lasting stop.
 **Cost.** 9 kB/s to each peer during that time. If all peer links lose jumbo frames, shipping and forwarding of small events pause for those 15 s.
 
 **Limits, by reading.** The node counts as healthy again afterwards, so the stall can recur if it regains a role.
+`TestKnownIssuePathThatLosesOnlyJumboFramesDelaysNoPlacedMirror` shows the wait before each detection, in simulated time. Padding at once would remove it, and bring back the fault for which that was undone.
 
 **Wrong guess.** A leader with the fault sees no reports during the padding, so it seemed that it could stop a mirror whose copyset includes it. On real processes it did not:
 the mirror advanced after 2 s in 4 runs, and after 21 to 22 s in 3 runs in which the node of the first link had become the leader.

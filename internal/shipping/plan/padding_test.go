@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/log/placement"
 )
 
@@ -30,4 +31,24 @@ func TestReportsFillAJumboFrameOnlyForPartOfAStallOfAPlacedMirror(t *testing.T) 
 	require.Zero(t, countJumboSeconds(func(second api.Position) Origin {
 		return Origin{Realm: "site", Placement: placed, Watermark: makeMark(0, second/4)}
 	}), "advancing")
+}
+
+// A path that loses only packets above minPaddedBytes counts as down only while reports have jumboPaddedBytes.
+func TestKnownIssuePathThatLosesOnlyJumboFramesDelaysNoPlacedMirror(t *testing.T) {
+	placed := placement.Placement{}.Announce(placement.Start{Nodes: voters[:3]}).OpenNext()
+	var padder Padder
+	now, view := startTime, makeView(makeReports(200, 0, 0), 1)
+	// The result is how long the mirror stays at watermark until a report exceeds the MTU of that path.
+	measureDetectionDelay := func(watermark api.Position) time.Duration {
+		start, origins := now, []Origin{{Realm: "site", Placement: placed, Watermark: makeMark(0, watermark)}}
+		for padder.ChoosePaddedBytes(now, view, origins) < jumboPaddedBytes {
+			now = now.Add(ReportInterval)
+			require.LessOrEqual(t, now.Sub(start), 2*placedStallTimeout)
+		}
+		return now.Sub(start)
+	}
+	firstDelay := measureDetectionDelay(1)
+	// The node counts as healthy again after the padding, and can regain its role.
+	now = now.Add(jumboPaddingDuration)
+	knownissue.ExpectFailure(t, max(firstDelay, measureDetectionDelay(2)) <= ReportInterval, "each stall lasts for placedStallTimeout before a report reveals the path")
 }
