@@ -11,12 +11,19 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/kolvana/realmlog/internal/base/vfs"
 )
 
 // fsckDirectory is in the root of an ext4 filesystem, and only root can read it.
 const fsckDirectory = "lost+found/"
+
+const (
+	uploadFilePrefix = ".upload-"
+	// abandonedUploadAge exceeds the duration of any write. Deleting the file of a running one would only make that fail.
+	abandonedUploadAge = time.Hour
+)
 
 // directory is a store in a filesystem with hard links.
 type directory struct {
@@ -82,7 +89,7 @@ func (d *directory) writeFile(ctx context.Context, key string, data []byte, publ
 	if err := system.MkdirAll(parent); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(parent, ".upload-")
+	file, err := os.CreateTemp(parent, uploadFilePrefix)
 	if err != nil {
 		return err
 	}
@@ -94,6 +101,23 @@ func (d *directory) writeFile(ctx context.Context, key string, data []byte, publ
 	// The caller may also rely on an object that exists, so that is synced too.
 	publishErr := publish(file.Name(), path)
 	return cmp.Or(system.SyncDir(parent), publishErr)
+}
+
+// DeleteAbandonedUploads implements UploadCleaner.
+func (d *directory) DeleteAbandonedUploads(key string) {
+	if validateKey(key) != nil {
+		return
+	}
+	parent := filepath.Dir(filepath.Join(d.path, key))
+	entries, _ := os.ReadDir(parent)
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), uploadFilePrefix) {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedUploadAge {
+			_ = os.Remove(filepath.Join(parent, entry.Name()))
+		}
+	}
 }
 
 func (d *directory) Read(ctx context.Context, key string) ([]byte, error) {

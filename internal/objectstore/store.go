@@ -37,6 +37,12 @@ type MountObserver interface {
 	CountMountChanges() uint64
 }
 
+// UploadCleaner is a Store in which an interrupted write leaves data that List omits.
+type UploadCleaner interface {
+	// DeleteAbandonedUploads deletes the old data of such writes beside the object key, which need not exist. It ignores errors.
+	DeleteAbandonedUploads(key string)
+}
+
 // Object is an entry of a listing.
 type Object struct {
 	Key   string

@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"slices"
+
+	"github.com/kolvana/realmlog/internal/objectstore"
 )
 
 // keptEpochCount earlier epochs are searched again, because their writers may have been uploading at the last search.
@@ -19,6 +21,7 @@ func keepLast[Item any](items []Item, count int) []Item {
 // The interval between calls is thus the time that a reader of an earlier manifest has. It is also safe after this Writer was fenced.
 func (w *Writer) Clean(ctx context.Context) error {
 	epochs := w.committed.epochs
+	w.deleteAbandonedUploads()
 	for index := 1; index < len(epochs); index++ {
 		// The first manifest of an epoch has the sequence at which the objects of the previous epoch start to be orphans.
 		err := w.deleteObjects(ctx, epochs[index-1].formatPrefix(), w.directory+epochs[index-1].formatSegmentPrefix(epochs[index].firstSequence), func(string) bool { return true })
@@ -47,6 +50,19 @@ func (w *Writer) Clean(ctx context.Context) error {
 		w.cleanupManifest = w.committed
 	}
 	return err
+}
+
+// deleteAbandonedUploads searches the directories to which the writers of earlier epochs may have been writing when they ended.
+func (w *Writer) deleteAbandonedUploads() {
+	cleaner, canClean := w.store.objects.(objectstore.UploadCleaner)
+	if !canClean {
+		return
+	}
+	cleaner.DeleteAbandonedUploads(w.formatManifestKey(0))
+	cleaner.DeleteAbandonedUploads(w.directory + temporaryDirectory + formatSequence(0))
+	for epochs := w.committed.epochs; len(epochs) > 1; epochs = epochs[1:] {
+		cleaner.DeleteAbandonedUploads(w.directory + epochs[0].formatSegmentPrefix(epochs[1].firstSequence))
+	}
 }
 
 // hasManifest reports whether the store has expected undamaged. That is true for the zero manifest.
