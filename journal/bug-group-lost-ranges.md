@@ -55,8 +55,7 @@ Telling a member later is safe only if the new events in that range arrive again
 
 Deriving the value from the resolved forks needs no state, but would stop every group at each fork, whether or not it has processed a lost event.
 
-Earlier members ignore the new fields and drop them from their snapshots, so with one of them in the group a loss can still go unreported. So can one that precedes a deletion of the group or a restore of its realm.
-`TestKnownIssueStoppedMemberLearnsALossThatPrecedesADeletionOfItsGroup` shows one of these.
+Earlier members ignore the new fields and drop them from their snapshots, so with one of them in the group a loss can still go unreported.
 
 Cost: a program that always passes one history must pass the new one after such a reset. A reset to the start or the end reads once for each distinct token.
 
@@ -66,5 +65,27 @@ The same tester showed that a join which creates the group again ignored its his
 
 ## A loss after a reset to the start
 
-A tester kept the results of a second site across `--to start`, and was not told when that site then lost events that the group had not read again. The reset removes the record of what was processed.
-The behavior is unchanged. The manual now says to discard all results before that reset, as the refusal that advises it already did.
+A tester kept the results of a second site across `--to start`, and was not told when that site then lost events that the group had not read again. The reset removed the record of what was processed.
+
+That reset now keeps the last processed event of each other realm in the snapshots. A reader checks those that are ahead of it like the token of a shard: at its start, and before the first event of another history.
+`TestLossAfterAResetToTheStartIsReported` failed before.
+
+Cost: one more read per assignment or poll until the group has caught up. An application that did discard everything is told about such a loss too, and needs `--to saved`.
+
+## A second loss before any progress
+
+Found while writing that test. A reset rewound a lost point to `current`, a history that no node checks. If the site then lost earlier events too, before a member had saved progress,
+the group skipped their replacements without an error. The point now gets the history that the node reports for its position. `TestSecondLossBeforeAnyProgressIsReported` failed before.
+
+## A deletion or a restore after the reset
+
+A deletion removed the passed losses, and the new group numbered its own from 1, so a stopped member could miss one of either. A deletion now acts as a reset to the start, and its record keeps the losses.
+The processed events carry over only to a creator that passes its history, because another application must not be stopped by them.
+
+After a restore of the group's realm, the losses of the previous history stay under its ID, and a join reports them before the realm's own range. Continuing their numbers in the new history was rejected:
+an application that passes the realm's plain new ID would be told old losses again, and discard events that it never gets a second time.
+
+`TestStoppedMemberLearnsALossThatPrecedesADeletionOfItsGroup` and `TestMemberLearnsTheLossOfASiteAcrossAResetADeletionAndARestore` failed before.
+
+Still open: a member without a history, and a reset that the restore itself has lost. Neither the request nor the restored realm has a trace of what that member has processed.
+`TestKnownIssueStoppedMemberWithoutAHistoryLearnsAPassedLoss` shows the first.

@@ -123,8 +123,8 @@ func (g *group) pinHistory(ctx context.Context, latest api.HistoryID) error {
 // checkLastHistory refuses an application that has last read in another history than g.history or before a passed loss, unless lastRead is not specific.
 // The records of the group cannot show that: a second restore keeps none of the history in between, and another member may have reset the group.
 func (g *group) checkLastHistory(ctx context.Context, lastRead api.HistoryID) error {
-	if !history.IsSpecific(lastRead) || history.RemoveBranch(lastRead) == g.history {
-		return g.checkPassedLosses(lastRead)
+	if err := g.checkPassedLosses(lastRead); err != nil || !history.IsSpecific(lastRead) || history.RemoveBranch(lastRead) == g.history {
+		return err
 	}
 	return g.newHistoryError(ctx, history.RemoveBranch(lastRead), "in which this application has last read", formatHistoryAdvice(g.history))
 }

@@ -201,6 +201,7 @@ func (m *Member) openReader(ctx context.Context, current *session) (*reader, err
 		for _, index := range indexes {
 			start.shards[index].Token = tokens[index]
 		}
+		start.resetPoints = "" // A reset does not move the application's tokens, so they show its losses.
 		m.updateSession(func() { current.loadedTokens = tokens })
 	}
 	opened := newReader(&start, indexes)

@@ -55,6 +55,10 @@ func joinGroup(ctx context.Context, store api.Store, name, memberName string, se
 		}
 		created.ReadPrefixes = g.status.ReadPrefixes
 		next.replaceGroup(created)
+		g.recordLosses(next, nil)
+		if !history.IsSpecific(confirmed) || g.lastRecord.History != g.history {
+			next.resetPoints = "" // This application has no results of the deleted group.
+		}
 		next.users = newUserSet(&g.status)
 		next.addMember(id, g.readClock().Time)
 		return nil

@@ -107,13 +107,37 @@ func TestResetRepeatsTheNewEventsOfALostRangeInEveryShard(t *testing.T) {
 	}
 }
 
-func TestKnownIssueStoppedMemberLearnsALossThatPrecedesADeletionOfItsGroup(t *testing.T) {
+func (f *fixture) joinWithHistory(lastRead api.HistoryID) (api.HistoryID, error) {
+	poller, _, err := JoinPoller(f.t.Context(), f.hq, groupName, "", f.options.GroupSettings, lastRead)
+	return poller.History(), err
+}
+
+func TestStoppedMemberLearnsALossThatPrecedesADeletionOfItsGroup(t *testing.T) {
 	runForEachShardKey(t, func(t *testing.T, f *fixture) {
-		stopped, _, err := JoinPoller(t.Context(), f.hq, groupName, "", f.options.GroupSettings, 0)
+		stopped, err := f.joinWithHistory(0)
 		require.NoError(t, err)
 		f.passLosses(map[string]api.Position{"site-1": 5})
 		require.NoError(t, Delete(t.Context(), f.hq, groupName))
-		_, _, err = JoinPoller(t.Context(), f.hq, groupName, "", f.options.GroupSettings, stopped.History())
-		knownissue.ExpectFailure(t, api.CodeOf(err) == api.CodeFailedPrecondition, "a deletion removes the passed losses with the state of the group")
+		_, err = f.joinWithHistory(stopped)
+		requireLoss(t, err, "site-1", 5)
+
+		latest, err := f.joinWithHistory(0)
+		require.NoError(t, err)
+		require.Equal(t, stopped+1, latest)
+		_, err = f.joinWithHistory(stopped)
+		requireLoss(t, err, "site-1", 5)
+		f.passLosses(map[string]api.Position{"site-2": 7})
+		_, err = f.joinWithHistory(latest)
+		requireLoss(t, err, "site-2", 7)
+	})
+}
+
+func TestKnownIssueStoppedMemberWithoutAHistoryLearnsAPassedLoss(t *testing.T) {
+	runForEachShardKey(t, func(t *testing.T, f *fixture) {
+		_, err := f.joinWithHistory(0)
+		require.NoError(t, err)
+		f.passLosses(map[string]api.Position{"site-1": 5})
+		_, err = f.joinWithHistory(0)
+		knownissue.ExpectFailure(t, api.CodeOf(err) == api.CodeFailedPrecondition, "a join without a history is the same request as that of a new application")
 	})
 }

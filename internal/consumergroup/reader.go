@@ -29,6 +29,8 @@ type reader struct {
 	indexes []int
 	// starts has an entry for each shard of the group, which is nil unless the reader has it.
 	starts []*shardStart
+	// resetPoints has those of state.resetPoints that are ahead of the first request.
+	resetPoints history.Token
 	// streamLimit is set before the first read of a member; see findStreamLimit.
 	streamLimit []string
 	// request continues after the last page of selectEvents. It and the following are the only mutable fields.
@@ -55,6 +57,7 @@ func newReader(s *state, indexes []int) *reader {
 	}
 	if len(indexes) > 0 {
 		r.request.Token = r.encodeEarliestToken()
+		r.resetPoints = r.selectResetPoints(s.resetPoints)
 	}
 	return r
 }
@@ -146,10 +149,14 @@ func (r *reader) checkHistory(ctx context.Context, store api.Store, realm string
 		return nil
 	}
 	reached := decodeToken(r.request.Token)
-	err := r.checkShards(ctx, store, slices.DeleteFunc(slices.Clone(r.indexes), func(index int) bool {
-		point := r.starts[index].token.FindPoint(realm)
-		return point.History == id || point.Position <= reached.FindPoint(realm).Position
-	}))
+	needsCheck := func(token *history.Token) bool {
+		point := token.FindPoint(realm)
+		return point.History != id && point.Position > reached.FindPoint(realm).Position
+	}
+	err := r.checkShards(ctx, store, slices.DeleteFunc(slices.Clone(r.indexes), func(index int) bool { return !needsCheck(&r.starts[index].token) }))
+	if err == nil && needsCheck(&r.resetPoints) {
+		err = r.checkResetPoints(ctx, store)
+	}
 	r.seenHistories[history.Point{Realm: strings.Clone(realm), History: id}] = err == nil
 	return err
 }
@@ -185,7 +192,10 @@ func isCaughtUp(found *api.EventPage) bool { return found.End && len(found.Event
 
 // checkStarts fails if a shard has processed a lost event. With api.ShardByStream the request has only the earliest points.
 func (r *reader) checkStarts(ctx context.Context, store api.Store) error {
-	return r.checkShards(ctx, store, r.indexes)
+	if err := r.checkShards(ctx, store, r.indexes); err != nil {
+		return err
+	}
+	return r.checkResetPoints(ctx, store)
 }
 
 func (r *reader) checkShards(ctx context.Context, store api.Store, indexes []int) error {

@@ -48,13 +48,17 @@ func (g *group) resetShards(ctx context.Context, next *state, target api.GroupRe
 		target = api.ResetToSaved
 	}
 	var rewindErr error
+	// Every target records the losses, but only api.ResetToSaved fails for a token that cannot be checked.
+	rewindToken := func(token api.Token) api.Token {
+		if _, isKnown := rewound[token]; !isKnown && rewindErr == nil {
+			rewound[token], rewindErr = g.rewindBeforeLost(ctx, decodeToken(token), filter, losses)
+		}
+		return rewound[token]
+	}
 	for index := 0; err == nil && index < len(next.shards); index++ {
 		item := &next.shards[index]
 		item.Epoch = next.version + 1
-		// Every target records the losses, but only api.ResetToSaved fails for a token that cannot be checked.
-		if _, isKnown := rewound[item.Token]; !isKnown && rewindErr == nil {
-			rewound[item.Token], rewindErr = g.rewindBeforeLost(ctx, decodeToken(item.Token), filter, losses)
-		}
+		rewindToken(item.Token)
 		switch target {
 		case api.ResetToStart:
 			item.Token = ""
@@ -71,19 +75,32 @@ func (g *group) resetShards(ctx context.Context, next *state, target api.GroupRe
 	if err != nil {
 		return err
 	}
+	next.resetPoints = rewindToken(next.resetPoints)
 	g.recordLosses(next, losses)
-	if target != api.ResetToSaved {
+	switch target {
+	case api.ResetToStart:
+		next.resetPoints = mergeResetPoints(slices.Sorted(maps.Values(rewound)), g.status.Realm)
+		return nil
+	case api.ResetToEnd:
+		next.resetPoints = ""
 		return nil
 	}
 	// A shard that had no lost event may have continued with new ones, whose results are discarded with the range.
 	for index := range next.shards {
-		token := decodeToken(next.shards[index].Token)
+		item := &next.shards[index]
+		token, earlier := decodeToken(item.Token), item.Token
 		for realm, first := range losses {
 			if token.FindPoint(realm).Position >= first {
 				rewindPoint(&token, realm, first)
-				next.shards[index].Token = token.Encode()
+				item.Token = token.Encode()
 			}
 		}
+		if item.Token != earlier {
+			item.Token = rewindToken(item.Token)
+		}
+	}
+	if rewindErr != nil {
+		return rewindErr
 	}
 	if g.lastRecord.History != g.history {
 		addLoss(losses, g.status.Realm, g.lastRecord.Position+1)
@@ -117,10 +134,16 @@ func (g *group) requireConfirmedLosses(losses map[string]api.Position, confirmed
 }
 
 // rewindBeforeLost moves each point of token that is lost to the last position that the histories share, and adds it to losses.
+// Such a point gets the history of that position, because no node detects the loss of a point with api.CurrentHistory.
 func (g *group) rewindBeforeLost(ctx context.Context, token history.Token, filter api.Filter, losses map[string]api.Position) (api.Token, error) {
 	for {
-		_, err := readStartToken(ctx, g.store, api.ReadEventsRequest{Filter: filter, Token: token.Encode()})
+		checked, err := readStartToken(ctx, g.store, api.ReadEventsRequest{Filter: filter, Token: token.Encode()})
 		if err == nil {
+			for _, point := range checked.Points {
+				if own := token.FindPoint(point.Realm); own.History == api.CurrentHistory && own.Position == point.Position {
+					replacePoint(&token, point)
+				}
+			}
 			return token.Encode(), nil
 		}
 		lost := api.AsError(err, api.CodeInternal).Lost
@@ -150,6 +173,12 @@ func Delete(ctx context.Context, store api.Store, name string) error {
 		return err
 	}
 	return g.updateState(ctx, func(next *state) error {
+		// An application that keeps its results must still learn the losses. A group whose tokens cannot be checked is deleted without that.
+		if reset := next.clone(); next.settings != nil && g.resetShards(ctx, &reset, api.ResetToStart) == nil {
+			next.lossRecord = reset.lossRecord
+		} else {
+			g.recordLosses(next, nil)
+		}
 		next.replaceGroup(nil)
 		return nil
 	})

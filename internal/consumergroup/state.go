@@ -30,9 +30,8 @@ type state struct {
 	// origins has the shard index of each origin, for api.ShardByOrigin. An entry never changes.
 	origins map[string]int
 	shards  []shard
-	// passedLosses is in the order of the resets. Its elements are never modified.
-	passedLosses []passedLoss
-	users        *userSet
+	users   *userSet
+	lossRecord
 }
 
 type lease struct {
@@ -54,15 +53,15 @@ type shard struct {
 }
 
 func (s *state) clone() state {
-	next := state{version: s.version, settings: s.settings, members: map[string]lease{}, origins: map[string]int{}, shards: slices.Clone(s.shards), passedLosses: s.passedLosses, users: s.users}
+	next := state{version: s.version, settings: s.settings, members: map[string]lease{}, origins: map[string]int{}, shards: slices.Clone(s.shards), users: s.users, lossRecord: s.lossRecord}
 	maps.Copy(next.members, s.members)
 	maps.Copy(next.origins, s.origins)
 	return next
 }
 
-// replaceGroup starts a group without members or progress. A nil settings deletes the group.
+// replaceGroup starts a group without members or progress, and keeps lossRecord. A nil settings deletes the group.
 func (s *state) replaceGroup(settings *api.GroupSettings) {
-	*s = state{version: s.version, settings: settings, members: map[string]lease{}, origins: map[string]int{}}
+	*s = state{version: s.version, settings: settings, members: map[string]lease{}, origins: map[string]int{}, lossRecord: s.lossRecord}
 	if settings != nil {
 		s.shards = make([]shard, settings.ShardCount)
 	}

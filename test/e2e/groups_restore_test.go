@@ -207,21 +207,7 @@ func TestMemberThatCreatesADeletedGroupLearnsItsLostEvents(t *testing.T) {
 func TestStoppedMemberLearnsTheLossOfAnotherRealmAfterAReset(t *testing.T) {
 	local := startRestoreFleet(t, 1)
 	local.forkSite()
-	store, histories := local.NewClient("hq"), map[string]api.HistoryID{}
-	runMember := func(name string, history api.HistoryID) (api.HistoryID, error) {
-		member, err := client.JoinGroup(t.Context(), store, name, client.GroupOptions{History: history})
-		if err != nil {
-			return 0, err
-		}
-		defer func() { require.NoError(t, member.Close()) }()
-		for page, err := range member.ReadPages(t.Context()) {
-			if err != nil {
-				return 0, err
-			}
-			member.Acknowledge(page.Events[len(page.Events)-1])
-		}
-		return member.History(), nil
-	}
+	runMember, histories := local.drainGroup, map[string]api.HistoryID{}
 	for _, target := range []string{"saved", "start", "end"} {
 		history, err := runMember(target, 0)
 		require.NoError(t, err)
