@@ -84,6 +84,7 @@ type Config struct {
 	GracePeriod       time.Duration
 	ClockStepDelay    time.Duration
 	HasLinks          bool
+	ReadManifestTime  func(manifest []byte) time.Time
 	CheckpointBytes   int64
 	CheckpointEntries int
 	Memory            memory.Budget
@@ -142,7 +143,7 @@ func Load(config Config, random *rand.Rand) (*core.Core, *disk.Disk, error) {
 	}
 	return core.New(core.Config{
 		Formats: config.Formats, Node: config.Node, Members: config.Members, Random: random, Logger: logger,
-		GracePeriod: config.GracePeriod, ClockStepDelay: config.ClockStepDelay, HasLinks: config.HasLinks,
+		GracePeriod: config.GracePeriod, ClockStepDelay: config.ClockStepDelay, HasLinks: config.HasLinks, ReadManifestTime: config.ReadManifestTime,
 		CheckpointBytes: config.CheckpointBytes, CheckpointEntries: config.CheckpointEntries, Memory: config.Memory,
 		AcceptsPeers: config.Network != nil, Deleter: deleter, IsBelowReserve: config.IsBelowReserve, IsInstallIncomplete: isInstallIncomplete,
 	}, stored, machineLost), storage, nil

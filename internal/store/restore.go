@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -81,6 +82,15 @@ func (s *Store) restoreBackup(ctx context.Context, source restoreSource, request
 		return incarnation, api.AsError(err, api.CodeOutcomeUnknown)
 	}
 	return incarnation, nil
+}
+
+// readManifestTime returns the zero time for an invalid manifest, whose install fails.
+func readManifestTime(encoded []byte) time.Time {
+	manifest, err := machine.DecodeManifest(encoded)
+	if err != nil {
+		return time.Time{}
+	}
+	return manifest.CommitTime()
 }
 
 // installRestoredMirrors precedes each install of manifest. A node does not vote during an install, so a restored realm gets its

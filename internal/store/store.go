@@ -182,6 +182,7 @@ func (s *Store) openComponents() (err error) {
 	config.KeepDropped, config.CheckState = s.keepDropped, s.compareWithLeader
 	config.Realm, config.Node, config.Members = s.config.Realm, s.config.Node, s.config.Members
 	config.Network, config.Now, config.Machine = s.config.Network, s.config.Now, retryingMachine{Machine: s.machine, store: s}
+	config.ReadManifestTime = readManifestTime
 	s.consensus, err = consensus.Open(config)
 	return err
 }

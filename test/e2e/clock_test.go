@@ -166,3 +166,21 @@ func TestRestoreOfABackupFromDuringAClockErrorTaintsEarlyBuilds(t *testing.T) {
 	site.local.Restart("site-01-worker-1")
 	site.awaitTimelyBuilds()
 }
+
+func TestRestoreOnWrongClocksKeepsThemOutOfCommitTimes(t *testing.T) {
+	for name, offset := range map[string]time.Duration{"hours ahead": 8 * time.Hour, "a year ahead": 365 * 24 * time.Hour, "unset": time.Until(time.Unix(3600, 0))} {
+		t.Run(name, func(t *testing.T) {
+			site := startTickingSite(t, harness.Options{Shape: harness.Shape{Nodes: 1, HQNodes: 1}, ClockStepDelay: 2 * time.Hour})
+			operator := restoreFleet{Fleet: site.local, t: t}
+			site.local.Kill("site-01-worker-1")
+			backup := operator.createBackup(site.realm)
+			site.local.Kill("site-01-1")
+			site.setClockOffsets(offset)
+			operator.restoreBackup(site.realm, backup)
+			site.applyScript("true")
+			last := callBuilds(t, site.ReadEvents, api.ReadEventsRequest{Realm: site.realm, Backward: true, Limit: 1}).Events[0]
+			require.WithinDuration(t, time.Now(), last.Time, time.Hour)
+			site.awaitClock(func(clock api.ClockStatus) bool { return time.Since(clock.Time).Abs() < time.Hour })
+		})
+	}
+}

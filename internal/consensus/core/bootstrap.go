@@ -161,7 +161,7 @@ func (c *Core) checkInitialMembers(attempt *bootstrapAttempt) (pending []*peer, 
 func (c *Core) newBootstrap(message wire.Request) *wire.Bootstrap {
 	bootstrap := &wire.Bootstrap{RequestID: message.ID, Checkpoint: wire.Checkpoint{
 		Index: bootstrapCheckpointIndex, Term: bootstrapTerm, Membership: c.buildConfiguredMembership(),
-		TimeMicros: c.Now().UnixMicro(), Manifest: message.Manifest,
+		TimeMicros: c.chooseInitialTime(message.Manifest).UnixMicro(), Manifest: message.Manifest,
 	}}
 	bootstrap.Checkpoint.Membership.Index, bootstrap.Checkpoint.Membership.Term = bootstrapCheckpointIndex, bootstrapTerm
 	bootstrap.Checkpoint.Membership.Format = c.findCommonFormat()

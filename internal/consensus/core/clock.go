@@ -103,6 +103,14 @@ func (c *Core) awaitsLinkedClock() bool {
 	return c.clock.realm.AwaitsLinkedRealm()
 }
 
+// chooseInitialTime returns the first time in the log of a realm that starts from manifest, which is nil for an empty one.
+func (c *Core) chooseInitialTime(manifest []byte) time.Time {
+	if manifest == nil || c.config.ReadManifestTime == nil {
+		return c.Now()
+	}
+	return realmclock.ChooseRestoredTime(c.config.ReadManifestTime(manifest), c.Now(), c.config.HasLinks)
+}
+
 // Now returns the realm clock at the time of the last Advance.
 func (c *Core) Now() time.Time {
 	c.updateClock()

@@ -30,6 +30,8 @@ type Config struct {
 	ClockStepDelay time.Duration
 	// HasLinks means that the node dials or accepts other realms, whose clocks can confirm the time after a restart.
 	HasLinks bool
+	// ReadManifestTime, if set, returns the last commit time in the initial snapshot of a restored realm.
+	ReadManifestTime func(manifest []byte) time.Time
 	// AcceptsPeers means that other nodes can connect, also ones that Members does not list.
 	AcceptsPeers bool
 	// A checkpoint is due after CheckpointBytes or CheckpointEntries have been applied.

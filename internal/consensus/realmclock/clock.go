@@ -117,6 +117,15 @@ func (c *Clock) Start(lastLogTime time.Time, gap Gap) {
 	c.Update(c.monotonic, c.median)
 }
 
+// ChooseRestoredTime returns the lastLogTime for the Start of a restored realm. With lastCommitTime the restore counts as a
+// restart of all nodes, so that linked realms can contradict systemTime. A later commit time may stem from a corrected error.
+func ChooseRestoredTime(lastCommitTime, systemTime time.Time, hasLinks bool) time.Time {
+	if lastCommitTime.Year() >= minPlausibleYear && (systemTime.Year() < minPlausibleYear || hasLinks && lastCommitTime.Before(systemTime)) {
+		return lastCommitTime
+	}
+	return systemTime
+}
+
 // Update advances the clock to the given monotonic time, at which the system clocks have the given median.
 func (c *Clock) Update(monotonic time.Duration, median Offset) {
 	if !median.agreesWith(c.median) {
