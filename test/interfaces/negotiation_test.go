@@ -1,6 +1,7 @@
 package interfaces
 
 import (
+	"bytes"
 	"compress/gzip"
 	"fmt"
 	"io"
@@ -44,7 +45,8 @@ func TestPagesAndArrowStreamsAreTheSameInEveryContentEncoding(t *testing.T) {
 	node.post(t, "/v1/streams/hq/a", formatAppend(api.MaxAppendEvents, 2000, "0"))
 	for _, request := range [][2]string{{"/v1/events", "application/json"}, {"/v1/streams/hq/a", "application/json"}, {"/v1/events", eventtable.ArrowMediaType}} {
 		expected, _ := node.getDecoded(t, request[0], "Accept", request[1], "Accept-Encoding", "identity")
-		for accepted, expectedEncoding := range map[string]string{"gzip, zstd": "zstd", "GZIP": "gzip", "zstd;q=0.5, gzip": "gzip", "zstd;q=0, br": ""} {
+		preferred := map[string]string{"application/json": "zstd", eventtable.ArrowMediaType: "gzip"}[request[1]]
+		for accepted, expectedEncoding := range map[string]string{"gzip, zstd": preferred, "zstd": "zstd", "gzip;q=0.5, zstd": "zstd", "GZIP": "gzip", "zstd;q=0.5, gzip": "gzip", "zstd;q=0, br": ""} {
 			text, encoding := node.getDecoded(t, request[0], "Accept", request[1], "Accept-Encoding", accepted)
 			require.Equal(t, expectedEncoding, encoding, accepted)
 			require.True(t, text == expected, "%v differs with %q", request, accepted)
@@ -68,4 +70,33 @@ func TestPagesAndArrowStreamsAreTheSameInEveryContentEncoding(t *testing.T) {
 	}
 	node.requireError(t, api.CodeUnknownRealm, http.MethodGet, "/v1/events?realm=other", "", "Accept", eventtable.ArrowMediaType)
 	node.requireError(t, api.CodeInvalidArgument, http.MethodGet, "/v1/events?wait=true", "", "Accept", eventtable.ArrowMediaType)
+}
+
+func TestArrowStreamIsRefusedIfItsClientStopsAfterAnyZstdFrameButTheLast(t *testing.T) {
+	t.Parallel()
+	const frameMagic = "\x28\xb5\x2f\xfd"
+	_, node := startSingleNode(t)
+	node.post(t, "/v1/streams/hq/a", formatAppend(0, api.MaxAppendEvents, "0"))
+	node.post(t, "/v1/streams/hq/a", formatAppend(api.MaxAppendEvents, 2000, "0"))
+	response := node.send(t, http.MethodGet, "/v1/events", nil, "Accept", eventtable.ArrowMediaType, "Accept-Encoding", "zstd")
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	prefixCount := 0
+	for end := 1; end < len(body); end++ {
+		if !bytes.HasPrefix(body[end:], []byte(frameMagic)) {
+			continue
+		}
+		decoded, err := zstd.DecodeTo(nil, body[:end])
+		if err != nil {
+			continue // The magic number is within a frame.
+		}
+		batches, err := ipc.NewReader(bytes.NewReader(decoded))
+		for err == nil && batches.Next() {
+			require.NotZero(t, batches.RecordBatch().NumRows())
+		}
+		require.True(t, err != nil || batches.Err() != nil, "the first %d frames are a valid stream", prefixCount+1)
+		prefixCount++
+	}
+	require.GreaterOrEqual(t, prefixCount, 3)
 }

@@ -47,10 +47,10 @@ const (
 	encodingGzip contentEncoding = "gzip"
 )
 
-// negotiateEncoding selects the encoding of the response and sets its headers.
-func negotiateEncoding(writer http.ResponseWriter, request *http.Request) (selected contentEncoding) {
+// negotiateEncoding selects the encoding of the response and sets its headers. Of encodings with equal quality, it selects the first.
+func negotiateEncoding(writer http.ResponseWriter, request *http.Request, encodings ...contentEncoding) (selected contentEncoding) {
 	var bestQuality float64
-	for _, encoding := range []contentEncoding{encodingZstd, encodingGzip} {
+	for _, encoding := range encodings {
 		if quality := findQuality(request, "Accept-Encoding", string(encoding)); quality > bestQuality {
 			selected, bestQuality = encoding, quality
 			writer.Header().Set("Content-Encoding", string(encoding))

@@ -133,7 +133,7 @@ func writePage(writer http.ResponseWriter, request *http.Request, events []api.E
 	}
 	var encoding contentEncoding
 	if text.ByteCount >= minCompressedBytes {
-		encoding = negotiateEncoding(writer, request)
+		encoding = negotiateEncoding(writer, request, encodingZstd, encodingGzip)
 	}
 	if encoding == "" {
 		writeText(deadlineWriter{writer})
