@@ -83,3 +83,22 @@ func TestConsumerAcknowledgesOnlyWhatItHasSyncedToAFile(t *testing.T) {
 	require.ErrorContains(t, err, "sync")
 	require.Zero(t, acknowledged)
 }
+
+func TestConsumerStartsANewLineAfterAPartialOne(t *testing.T) {
+	appendOneEvent := func(content string) string {
+		path := filepath.Join(t.TempDir(), "events")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		require.NoError(t, err)
+		defer file.Close()
+		_, err = printOneEvent(t, file, func() {})
+		require.NoError(t, err)
+		written, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return string(written)
+	}
+	line := appendOneEvent("")
+	require.NotEqual(t, "\n", line[:1])
+	require.Equal(t, "whole\n"+line, appendOneEvent("whole\n"))
+	require.Equal(t, "partial\n"+line, appendOneEvent("partial"))
+}

@@ -143,6 +143,9 @@ func (p *eventPrinter) printConsumer(ctx context.Context, pages iter.Seq2[api.Ev
 	}
 	pipe := startPipeOutput(ctx, p.command.OutOrStdout(), acknowledge)
 	if pipe == nil {
+		if err := endPartialLine(p.command.OutOrStdout()); err != nil {
+			return err
+		}
 		return p.printReplay(pages, func(lastEvent api.Event) error {
 			if output := p.command.OutOrStdout(); isRegularFile(output) {
 				if err := output.(*os.File).Sync(); err != nil {
