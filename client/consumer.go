@@ -269,7 +269,7 @@ func (c *Consumer) buildInitialSave() savedCursor {
 	return initial
 }
 
-// ReadPages is api.ReplayPages from the cursor that OpenConsumer loaded, in each call. Calls must not overlap. It also
+// ReadPages is api.ReplayPages from the cursor that OpenConsumer loaded, in each call. Calls must not overlap. A page can be empty. It also
 // ends if the cursor can no longer be saved, and before the first event at or after Filter.Until.
 func (c *Consumer) ReadPages(ctx context.Context) iter.Seq2[api.EventPage, error] {
 	return func(yield func(api.EventPage, error) bool) {
