@@ -30,7 +30,7 @@ const (
 )
 
 // GroupSettings are fixed by the first member of a group. Later members must give the same StreamPrefix,
-// Origins and Types. Their Since is ignored, and each other field must be zero or the same.
+// Origins and Types. Their Since is refused if it is over a minute earlier, and otherwise ignored. Each other field must be zero or the same.
 type GroupSettings struct {
 	// StreamPrefix, Origins, Types and Since are as in Filter.
 	StreamPrefix string    `json:"stream_prefix,omitzero"`

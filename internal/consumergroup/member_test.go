@@ -290,3 +290,14 @@ func TestPollPassesALongBacklogOfSkippedEvents(t *testing.T) {
 		require.Zero(t, f.describeGroup().GroupLag)
 	})
 }
+
+func TestJoinRefusesASinceThatSelectsEarlierEventsThanItsGroup(t *testing.T) {
+	runForEachShardKey(t, func(t *testing.T, f *fixture) {
+		f.options.Since = time.Now().Add(-time.Hour)
+		f.joinGroup()
+		for offset, expected := range map[time.Duration]api.Code{-time.Hour: api.CodeFailedPrecondition, -time.Second: "", 0: "", time.Hour: ""} {
+			_, _, err := JoinPoller(t.Context(), f.hq, groupName, "", api.GroupSettings{Since: f.options.Since.Add(offset)}, 0)
+			require.Equal(t, expected, api.CodeOf(err), "%v: %v", offset, err)
+		}
+	})
+}

@@ -14,6 +14,9 @@ import (
 // fewer, 8 members would not get two origins each. See journal/consumer-groups.md.
 const minOriginCount = 16
 
+// sinceTolerance admits the members that compute a relative Since at about the same time as the first one.
+const sinceTolerance = time.Minute
+
 func newDefaultSettings(originCount int) *api.GroupSettings {
 	defaults := &api.GroupSettings{ShardBy: api.ShardByStream, ShardCount: api.DefaultGroupShards, LeaseTimeout: api.Duration(api.DefaultGroupLease)}
 	if originCount >= minOriginCount {
@@ -43,8 +46,9 @@ func validateSettings(settings *api.GroupSettings) error {
 }
 
 func requireSameSettings(name string, given api.GroupSettings, stored *api.GroupSettings) error {
+	selectsEarlierEvents := !given.Since.IsZero() && given.Since.Before(stored.Since.Add(-sinceTolerance))
 	given.Since, given.ReadPrefixes = stored.Since, stored.ReadPrefixes
-	if reflect.DeepEqual(completeSettings(given, stored), stored) {
+	if !selectsEarlierEvents && reflect.DeepEqual(completeSettings(given, stored), stored) {
 		return nil
 	}
 	encoded, _ := json.Marshal(stored) // It has been decoded from JSON.
