@@ -53,3 +53,6 @@ The worker role could end any run and write any partition's record. The node now
 the scheduler copies it into `RunScheduled`, and each append is checked against that event. Metadata was chosen over data because a
 retry through a node of format version 1 must remain a duplicate. A check against the folded state was rejected: a follower folds up to 250 ms late.
 A secret per run was rejected because every worker can read all build streams.
+
+**A quarantined worker that is the only one left.** An independent model tester saw a partition fail 11 times there with `max_attempts: 3`. That is intended, and
+`TestQuarantinedWorkerIsUsedWhenNoOtherAcceptsAndItsKnownFaultUsesNoAttempt` requires it: counting those failures would fail every want of that job while the healthy worker restarts. The manual now says so.

@@ -207,7 +207,7 @@ type RunScheduled struct {
 	OutputWorkers map[string]string `json:"output_workers,omitempty"`
 	// WorkerUser registered Worker. If it is set, no other user with the worker role may write for the run.
 	WorkerUser string `json:"worker_user,omitempty"`
-	// CheckedPosition is that of the State whose taints a LineageCheck found not to reach the run.
+	// CheckedPosition is that of the State whose taints a LineageCheck found not to reach the run. It is 0 if only a check with AcceptsReplaced did.
 	CheckedPosition api.Position `json:"checked_position,omitempty"`
 }
 

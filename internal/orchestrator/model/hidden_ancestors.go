@@ -130,23 +130,29 @@ func (c *LineageCheck) listHiddenAncestors(reader Reader, hidden api.Instance) (
 	}
 	c.Budget -= len(reported) / ancestorsPerRead
 	for _, instance := range reported {
-		key := hiddenAncestorKey{consumerRealm: partition.Realm(hidden.Partition), instance: instance}
-		isListed, found := c.listedAncestors[key]
-		if !found {
-			c.Budget--
-			replacement, isReplaced, err := reader.findReplacement(instance)
-			if err != nil && !IsUnreadable(err) {
-				return nil, err
-			}
-			isAwaited := isReplaced && c.AwaitsReplacement != nil && c.AwaitsReplacement(key.consumerRealm, replacement.Time)
-			c.awaitsReplacement, isListed = c.awaitsReplacement || isAwaited, isAwaited || !isReplaced
-			c.listedAncestors[key] = isListed
-		}
-		if isListed {
+		if isBlocking, err := c.isBlockingAncestor(reader, partition.Realm(hidden.Partition), instance); err != nil {
+			return nil, err
+		} else if isBlocking {
 			ancestors = append(ancestors, instance)
 		}
 	}
 	return ancestors, nil
+}
+
+// isBlockingAncestor is false if instance is merely replaced, and AwaitsReplacement is false for its consumers in consumerRealm.
+func (c *LineageCheck) isBlockingAncestor(reader Reader, consumerRealm string, instance api.Instance) (bool, error) {
+	key := hiddenAncestorKey{consumerRealm: consumerRealm, instance: instance}
+	if isListed, found := c.listedAncestors[key]; found {
+		return isListed, nil
+	}
+	c.Budget--
+	replacement, isReplaced, err := reader.findReplacement(instance)
+	if err != nil && !IsUnreadable(err) {
+		return false, err
+	}
+	isAwaited := isReplaced && c.AwaitsReplacement != nil && c.AwaitsReplacement(consumerRealm, replacement.Time)
+	c.awaitsReplacement, c.listedAncestors[key] = c.awaitsReplacement || isAwaited, isAwaited || !isReplaced
+	return c.listedAncestors[key], nil
 }
 
 // IsTimeDependent reports whether a result of the check ends when AwaitsReplacement becomes false.

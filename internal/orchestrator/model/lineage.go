@@ -25,6 +25,8 @@ type LineageCheck struct {
 	Budget int
 	// AwaitsReplacement reports whether the hidden consumers in owner of a local instance that was replaced at taintedAt are still blocked. It may be nil.
 	AwaitsReplacement func(owner string, taintedAt time.Time) bool
+	// AcceptsReplaced reports whether AwaitsReplacement also applies to the visible consumers in owner. It is nil unless the check is for wants without Want.NeedsCurrentInstance.
+	AcceptsReplaced func(owner string) bool
 
 	awaitsReplacement bool
 	realm             string
@@ -222,6 +224,11 @@ func (c *LineageCheck) checkInstance(reader Reader, instance, consumer api.Insta
 	case isLocal && consumerRealm == c.realm && !c.isCascading:
 		// Without an open taint, a local consumer of a tainted instance remains only after an admin has abandoned that taint.
 		return "", nil, nil
+	}
+	if c.AcceptsReplaced != nil && consumerRealm != c.realm && consumer != instance && c.AcceptsReplaced(consumerRealm) {
+		if isBlocking, err := c.isBlockingAncestor(reader, consumerRealm, instance); !isBlocking || err != nil {
+			return "", nil, err
+		}
 	}
 	return FormatMessage("it waits until realm %s has tainted %s, whose input %s is invalid", consumerRealm, consumer.Partition, instance.Partition), nil, nil
 }

@@ -17,6 +17,8 @@ type candidate struct {
 	model.Resolution
 	rank          *model.Rank
 	outputWorkers map[string]string
+	// isOutdated is true if only acceptsOutdatedLineage permits the run.
+	isOutdated bool
 }
 
 // evaluatePartition makes the decisions that a partition needs before it can run. It returns nil unless there are none.
@@ -177,21 +179,31 @@ func (s *Scheduler) resolveTarget(v *vertex, target *model.Target) (*candidate, 
 	if err != nil || len(resolution.Missing) > 0 {
 		return nil, err
 	}
-	if isBlocked, _, err := s.checkLineage(v.name, resolution); err != nil {
+	isBlocked, isComplete, err := s.checkLineage(v.name, resolution)
+	isOutdated := false
+	if isBlocked && isComplete {
+		isOutdated, err = s.acceptsOutdatedLineage(v.name, resolution)
+	}
+	if err != nil {
 		return nil, err
-	} else if isBlocked {
+	} else if isBlocked && !isOutdated {
 		return nil, s.failWantsWithRetiredInput(v.name, resolution.Inputs)
 	}
-	currentEnd, err := s.findCurrentEnd(v.name, resolution)
+	currentEnd := s.state.Position + 1
+	if !isOutdated {
+		currentEnd, err = s.findCurrentEnd(v.name, resolution)
+	}
 	switch {
 	case err != nil || target.Wants[0].Position >= currentEnd:
 		return nil, err
+	case resolution.Head.State == api.PartitionBuilt && isOutdated:
+		s.satisfyWantsFromOutdatedLineage(v.name, resolution.Head.RunID)
 	case resolution.Head.State == api.PartitionBuilt:
 		s.endWantsBefore(v.name, currentEnd, model.WantOutcome{State: api.WantSatisfied, RunID: resolution.Head.RunID})
 	case s.taintLostInputs(v.name, target, resolution.Inputs):
 	case !target.RetryAt.After(s.environment.RealmTime) && s.state.FindRevokedRun(v.name) == nil:
 		outputWorkers, err := s.environment.Reader.ReadOutputWorkers(s.state.Realm, resolution.Inputs)
-		return &candidate{resolution, v.demand.rank, outputWorkers}, err
+		return &candidate{resolution, v.demand.rank, outputWorkers, isOutdated}, err
 	}
 	return nil, nil
 }
@@ -259,6 +271,9 @@ func (s *Scheduler) scheduleRun(name string, ready *candidate, worker *model.Wor
 		CheckedPosition: s.state.Position, Background: ready.rank.Background, WantIDsTruncated: len(target.Wants) > maxRecordedWantIDs,
 		OutputWorkers: ready.outputWorkers, OmittedInputs: ready.Omitted, Warning: model.DescribeMixedVersions(ready.Inputs),
 		HeartbeatInterval: api.Duration(s.config.HeartbeatInterval), LeaseTimeout: api.Duration(s.config.LeaseTimeout),
+	}
+	if ready.isOutdated {
+		run.CheckedPosition = 0 // The check for a client's want must continue through the inputs of this run.
 	}
 	for _, want := range target.Wants[:min(len(target.Wants), maxRecordedWantIDs)] {
 		run.WantIDs = append(run.WantIDs, want.ID)

@@ -1,0 +1,89 @@
+package orchestrator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/orchestrator/model"
+)
+
+// runWithScheduledRemoteConsumer builds site/rollup from a source, hq/model from that, and each minute site/forecast/HHMM from hq/model.
+func runWithScheduledRemoteConsumer(t *testing.T, test func(t *testing.T, hq, site *testRealm, setLinkState func(isUp bool))) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq := startRealm(t, "hq")
+		isLinkUp := linkRealmsWithoutContactInCuts(hq, site)
+		forecast := newJob("forecast/{time}", "@hq/model")
+		forecast.Schedule = &api.Schedule{Cron: "* * * * *", Partition: "forecast/%H%M"}
+		hq.applyJobs(newJob("model", "@site/rollup"))
+		site.applyJobs(newSourceJob("rollup", api.JobSource{StreamPrefix: "sensor/"}), forecast, newJob("plan/{time}", "forecast/{time}"))
+		hq.startWorker("w", 1)
+		site.startWorker("w", 2)
+		advanceTime(70 * time.Second)
+		require.Equal(t, api.PartitionBuilt, site.getPartition("site/forecast/0001").State)
+		test(t, hq, site, isLinkUp.Store)
+	})
+}
+
+func TestLateEventStopsNoScheduleOfACutOffSite(t *testing.T) {
+	runWithScheduledRemoteConsumer(t, func(t *testing.T, hq, site *testRealm, setLinkState func(bool)) {
+		setLinkState(false)
+		site.appendReading("sensor/late", "{}")
+		advanceTime(time.Minute)
+		site.requireRunCount("site/rollup", 2)
+		// A client's want must reflect the late event, whether it precedes the tick, follows it, or is for a consumer.
+		ids := []string{site.createWant("site/forecast/0003"), site.createWant("site/plan/0002")}
+		advanceTime(time.Minute)
+		site.restartNode()
+		ids = append(ids, site.createWant("site/forecast/0002"))
+		advanceTime(time.Minute)
+		for _, name := range []string{"site/forecast/0002", "site/forecast/0003", "site/forecast/0004"} {
+			require.Equal(t, api.PartitionBuilt, site.getPartition(name).State, name)
+			site.requireRunCount(name, 1)
+		}
+		require.Empty(t, call(t, site.ListWants, api.BuildListRequest{State: api.StateActive, Source: model.SourceSchedule}).Wants)
+		for _, id := range ids {
+			site.requireBlocked(id, "realm hq has tainted hq/model, whose input site/rollup is invalid")
+		}
+
+		setLinkState(true)
+		for _, id := range ids {
+			site.awaitWant(id, api.WantSatisfied)
+		}
+		advanceTime(20 * time.Second)
+		hq.requireRunCount("hq/model", 2)
+		site.requireRunCount("site/plan/0002", 1)
+		for _, name := range []string{"site/forecast/0002", "site/forecast/0003", "site/forecast/0004"} {
+			require.Equal(t, hq.getPartition("hq/model").RunID, site.getPartition(name).Inputs[0].RunID, name)
+		}
+	})
+}
+
+func TestClientsTaintAfterALateEventStopsTheScheduleOfACutOffSite(t *testing.T) {
+	runWithScheduledRemoteConsumer(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
+		setLinkState(false)
+		site.appendReading("sensor/late", "{}")
+		advanceTime(time.Minute)
+		site.requireRunCount("site/forecast/0002", 1)
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup"})
+		advanceTime(time.Minute)
+		site.requireRunCount("site/forecast/0003", 0)
+	})
+}
+
+func TestScheduleOfAConnectedSiteAwaitsTheRebuildAfterALateEvent(t *testing.T) {
+	runWithScheduledRemoteConsumer(t, func(_ *testing.T, _, site *testRealm, setLinkState func(bool)) {
+		// The rebuild starts 30 s after the late event. The link then stalls briefly, across the tick at 00:02.
+		advanceTime(18 * time.Second)
+		site.appendReading("sensor/late", "{}")
+		advanceTime(29*time.Second + 900*time.Millisecond)
+		setLinkState(false)
+		advanceTime(2500 * time.Millisecond)
+		site.requireRunCount("site/rollup", 2)
+		setLinkState(true)
+		advanceTime(20 * time.Second)
+		site.requireRunCount("site/forecast/0002", 1)
+	})
+}

@@ -1,0 +1,17 @@
+# One late event stopped the schedules of a cut-off site
+
+Found by an independent model tester. The lineage was `site/rollup`, `hq/model` and a scheduled `site/forecast`. During a cut, a late event rebuilt the rollup, and 0 of 30 forecasts ran.
+With a hidden partition before the model, 30 of 30 did.
+
+**Cause.** The lineage check told a replaced ancestor from a wrong one only behind [hidden lineage](bug-taint-through-hidden-lineage.md). A visible one blocked its remote consumers until their realm had tainted them.
+
+**Fix.** If the check blocks a partition that has a want of a schedule, backfill, input or rebuild, a second check applies the rule of hidden lineage: a replaced ancestor blocks for at most 10 s, and only in contact.
+It serves only those wants. Its runs record no checked position, so the check for a client's want continues through them, and that want still reflects the late event.
+A client's taint and a retired realm block both checks.
+
+**Rejected without being built.** One relaxed check for all wants, as for hidden lineage: a client's want would miss a late event that it has waited for so far.
+
+**Tests.** `TestLateEventStopsNoScheduleOfACutOffSite`, `TestClientsTaintAfterALateEventStopsTheScheduleOfACutOffSite` and `TestScheduleOfAConnectedSiteAwaitsTheRebuildAfterALateEvent`. The tester's script builds 30 of 30.
+
+**Cost.** What is built meanwhile is built again after the heal, also at headquarters if a site is cut off. Each taint makes the checks read those instances again, which matters for a job that reads its own previous partition.
+`want why` uses only the strict check, so it names the taint for a scheduled want that lacks only a worker.
