@@ -6,7 +6,6 @@ import (
 	"iter"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
@@ -128,7 +127,8 @@ func (s itemScan) visitMirroredOpenItems(createdType string) error {
 
 // visitEvents calls visit for the events of eventType within positions, latest first. A Last of 0 is no bound.
 func (s itemScan) visitEvents(eventType string, positions model.PositionRange, visit func(api.Event) error) error {
-	end, limit := s.before, api.Position(2*api.DefaultBuildListLimit)
+	start, end, limit := s.getStartPosition(), s.before, api.Position(2*api.DefaultBuildListLimit)
+	positions.First = max(positions.First, start)
 	if positions.Last > 0 && (end == 0 || positions.Last < end) {
 		end = positions.Last + 1
 	}
@@ -137,22 +137,53 @@ func (s itemScan) visitEvents(eventType string, positions model.PositionRange, v
 	} else if end > 0 {
 		limit = min(limit, end-positions.First)
 	}
-	var since time.Time
-	if s.realm == s.config.Realm && s.config.ReadListStart != nil {
-		since = s.config.ReadListStart()
+	startCursor, err := s.readStartCursor(start)
+	if err != nil {
+		return err
 	}
-	for event, err := range api.ReplayEvents(s.ctx, s.config.Store, api.ReadEventsRequest{
+	for page, err := range api.ReplayPages(s.ctx, s.config.Store, api.ReadEventsRequest{
 		Realm: s.realm, After: api.Cursor(end), History: api.CurrentHistory, Backward: true, Stale: true, Limit: int(limit),
-		Filter: api.Filter{Types: []string{eventType}, StreamPrefix: s.kind.Stream(s.realm, ""), Since: since},
+		Filter: api.Filter{Types: []string{eventType}, StreamPrefix: s.kind.Stream(s.realm, "")},
 	}) {
-		if err != nil || event.Position < positions.First {
+		if err != nil {
 			return model.IgnoreDeleted(err)
 		}
-		if err := visit(event); err != nil {
-			return err
+		for _, event := range page.Events {
+			if event.Position < positions.First {
+				return nil
+			}
+			if err := visit(event); err != nil {
+				return err
+			}
+		}
+		// A page ends at the deleted prefix, and the next one would need the uplink.
+		if page.Cursor <= startCursor {
+			return nil
 		}
 	}
 	return nil
+}
+
+// getStartPosition returns the result of Config.ReadListStart if it applies to the scan, and otherwise 0.
+func (s itemScan) getStartPosition() api.Position {
+	if s.realm != s.config.Realm || s.config.ReadListStart == nil {
+		return 0
+	}
+	return s.config.ReadListStart()
+}
+
+// readStartCursor returns the cursor of the event at position, which differs from it after a restore. It returns 0 if position is 0 or has been deleted.
+func (s itemScan) readStartCursor(position api.Position) (api.Cursor, error) {
+	if position == 0 {
+		return 0, nil
+	}
+	page, err := s.config.Store.ReadEvents(s.ctx, api.ReadEventsRequest{
+		Realm: s.realm, After: api.Cursor(position + 1), History: api.CurrentHistory, Backward: true, Stale: true, Limit: 1,
+	})
+	if len(page.Events) == 0 {
+		return 0, model.IgnoreDeleted(err)
+	}
+	return page.Events[0].Cursor, nil
 }
 
 func listHeaders[T interface{ ReadHeader() model.Header }](items map[string]T) []model.Header {

@@ -53,8 +53,8 @@ type Config struct {
 	DeclareOrigin func(origin string)
 	// ReadBuildState returns the last position that retention has deleted, and the encoded model.Checkpoint of that prefix. It may be nil.
 	ReadBuildState func() (api.Position, []byte, error)
-	// ReadListStart returns the commit time from which lists of the own realm include ended items. It may be nil.
-	ReadListStart func() time.Time
+	// ReadListStart returns the position from which lists of the own realm include ended items, or 0. It may be nil.
+	ReadListStart func() api.Position
 	// FS and Directory hold a checkpoint, which is derived and may be deleted.
 	FS        vfs.FS
 	Directory string

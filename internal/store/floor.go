@@ -13,7 +13,6 @@ import (
 	"github.com/kolvana/realmlog/internal/background"
 	"github.com/kolvana/realmlog/internal/base/memory"
 	"github.com/kolvana/realmlog/internal/base/notify"
-	"github.com/kolvana/realmlog/internal/log/eventlog"
 	"github.com/kolvana/realmlog/internal/store/machine"
 )
 
@@ -50,12 +49,12 @@ func (s *Store) callUplink(request []byte) ([]byte, error) {
 // ReadBuildState is machine.Machine.ReadBuildState.
 func (s *Store) ReadBuildState() (api.Position, []byte, error) { return s.machine.ReadBuildState() }
 
-// ReadListStart returns the commit time from which a scan of the own log needs no uplink, where it would cost a round trip per archived segment.
-func (s *Store) ReadListStart() time.Time {
+// ReadListStart returns the position from which a scan of the own log needs no uplink, where it would cost a round trip per archived segment. It is 0 if none does.
+func (s *Store) ReadListStart() api.Position {
 	if deleted := s.OwnLog().Checkpoint(); s.archive == nil && deleted.Floor.Position > 0 {
-		return deleted.FloorTime.Add(eventlog.TimePrecision)
+		return deleted.Floor.Position + 1
 	}
-	return time.Time{}
+	return 0
 }
 
 // runFileDeletion follows the floor also on a node without a budget.
