@@ -12,4 +12,6 @@ Dropping `no_rebuild` was rejected, because consumers whose ticks are not due wo
 
 **Test.** `TestScheduledConsumerOfAnEarlyInstanceOfAnotherRealmIsRebuilt`.
 
-**Open.** A tick that found its partition already built for another want has no run, so that partition stays tainted (`TestKnownIssueConsumerOfAnEarlyInstanceThatWasBuiltBeforeItsTickIsRebuilt`).
+**A tick without a run.** A tick that found its partition built or building for another want is in no run, so that partition stayed tainted.
+The cascade now also expands the job's ticks that have fired since the partition's oldest examined record, up to 20,000 names, and needs no read for that.
+Test: `TestConsumerOfAnEarlyInstanceThatWasBuiltBeforeItsTickIsRebuilt`. A tick that `catch_up` has skipped counts too, which costs one rebuild.

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -99,12 +100,28 @@ func (s *Scheduler) createTickWant(batch *model.Batch, id string, created model.
 }
 
 // readTickPartitions returns the partitions that tick has requested, under whichever definition the job had.
-func (s *Scheduler) readTickPartitions(jobName string, tick time.Time) (names []string, err error) {
+// If retention has deleted one of its wants, it adds those of the current definition.
+func (s *Scheduler) readTickPartitions(jobName string, tick time.Time) (names []string, _ error) {
 	for {
-		want, err := s.environment.Reader.ReadWant(s.state.Realm, formatTickWantID(jobName, tick, len(names)))
-		if want == nil {
+		id := formatTickWantID(jobName, tick, len(names))
+		want, err := s.environment.Reader.ReadWant(s.state.Realm, id)
+		if err != nil {
+			return nil, err
+		}
+		if want != nil {
+			names = append(names, want.Partition)
+			continue
+		}
+		if _, _, err := s.environment.Reader.ReadEvent(model.KindWant.Stream(s.state.Realm, id), 0); !model.IsDeleted(err) {
 			return names, err
 		}
-		names = append(names, want.Partition)
+		for _, job := range s.state.ActiveJobs() {
+			if job.Info.Name == jobName && job.Spec.Ticks != nil {
+				expanded, _ := job.Spec.Ticks.ExpandPartitions(s.state.Realm, tick) // A tick without valid partitions has requested none.
+				names = append(names, expanded...)
+			}
+		}
+		slices.Sort(names)
+		return slices.Compact(names), nil
 	}
 }
