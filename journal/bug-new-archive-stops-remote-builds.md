@@ -32,5 +32,8 @@ The lost job catalog of a trusted realm also stops them, until it applies a job.
 Such an input now counts as required if its owner reports an instance, or has not answered and the consumer's last instance used it. Otherwise the consumer waits at least 10 s for the owner.
 Waiting without a limit was rejected: a lost record looks like one that never existed, so a cut would stop new partitions. Test: `TestOptionalInputInTheLostPrefixOfAMirrorIsNotOmitted`.
 
-**Open.** A consumer that is first built while the owner does not answer names the input in `omitted_inputs`, and is rebuilt only after a taint of that input
-(`TestKnownIssueInstanceThatOmittedALostInputDuringACutIsNotUsedAfterIt`).
+**A consumer that was first built while the owner did not answer** omitted the input and stayed in use, because only a readable record ended its watch.
+The scheduler now records the owner's later answer in `scheduler/lost/DIGEST`. That makes the consumer stale, and its rebuild treats the input as required, as if the owner had answered in time.
+Only an answer after the run's start counts; otherwise a retired owner would cause rebuilds without end. Tainting the input automatically was rejected, because it rebuilds the site's own consumers.
+The second test found a hang: a consumer never requested an input of a realm without a link whose declaration of mirrors was lost.
+Tests: `TestInstanceThatOmittedALostInputDuringACutIsNotUsedAfterIt` and `TestLostInputOfARetiredRealmIsOmittedOnce`. Cost: such a consumer is unavailable until its input is tainted.

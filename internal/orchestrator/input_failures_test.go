@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,4 +81,36 @@ func TestWantThatExpiresDuringItsRunDoesNotEndTheResumptionOfAnEarlierOne(t *tes
 		require.Equal(t, api.PartitionBuilt, site.getPartition("site/report").State)
 		site.requireRunCount("site/report", 1)
 	})
+}
+
+func TestReportThatFailedWithoutItsOptionalInputsIsRebuiltOnceOneArrives(t *testing.T) {
+	for _, maxAttempts := range []int{1, 3} {
+		t.Run(fmt.Sprint(maxAttempts), func(t *testing.T) {
+			runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
+				report, blocked := newJobWithOptionalInput("report", "@site/forecast"), newJob("blocked")
+				report.OptionalInputs, report.MaxAttempts, blocked.Labels = append(report.OptionalInputs, "@site/blocked"), maxAttempts, []string{"absent"}
+				site.applyJobs(newJob("forecast"), blocked)
+				hq.applyJobs(report, newJob("summary", "report"))
+				hq.startWorker("second", 1)
+				hq.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+					if len(run.Inputs) == 0 {
+						return time.Second, model.NewRunFailure(model.ReasonExitStatus, "there is no forecast")
+					}
+					return time.Second, success
+				})
+				isLinkUp.Store(false)
+				hq.awaitWant(hq.createWant("hq/summary"), api.WantFailed)
+				hq.restartNode()
+				advanceTime(time.Minute)
+				hq.requireRunCount("hq/report", maxAttempts)
+				isLinkUp.Store(true)
+				advanceTime(time.Minute)
+				require.Equal(t, api.PartitionBuilt, hq.getPartition("hq/summary").State)
+				hq.requireRunCount("hq/report", maxAttempts+1)
+				site.startWorker("late", 1, "absent")
+				hq.requireIdle()
+				require.Len(t, hq.getPartition("hq/report").Inputs, 2)
+			})
+		})
+	}
 }

@@ -80,35 +80,3 @@ func TestKnownIssueCanceledWantGetsNoRunAfterAStallACutAndAChangeOfLeader(t *tes
 		knownissue.ExpectFailure(t, len(site.readRuns()) == 0, "the log has only the end that was known at the import")
 	})
 }
-
-func TestKnownIssueInstanceThatOmittedALostInputDuringACutIsNotUsedAfterIt(t *testing.T) {
-	runWithLostOptionalInput(t, func(t *testing.T, hq, _ *testRealm, isLinkUp *atomic.Bool) {
-		isLinkUp.Store(false)
-		hq.build("hq/report/1/new")
-		isLinkUp.Store(true)
-		advanceTime(time.Minute)
-		current := hq.getPartition("hq/report/1/new")
-		knownissue.ExpectFailure(t, current.State != api.PartitionBuilt || len(current.Inputs) == 1, "only a readable record of an omitted input starts a rebuild")
-	})
-}
-
-func TestKnownIssueConsumerOfAnEarlyInstanceThatWasBuiltBeforeItsTickIsRebuilt(t *testing.T) {
-	runWithSteppedClock(t, func(t *testing.T, site *testRealm, clock *steppedClock) {
-		hq := startRealm(t, "hq")
-		isLinkUp := linkRealms(hq, site)
-		hq.startWorker("w", 4)
-		site.startWorker("w", 4)
-		site.applyJobs(newTickJob())
-		hq.applyJobs(newTickJob("@site/tick/{time}"))
-		clock.setOffset(30 * time.Minute)
-		advanceTime(time.Minute)
-		isLinkUp.Store(false)
-		clock.setOffset(0)
-		const name = "hq/tick/2000-01-01T00:10"
-		hq.build(name)
-		advanceTime(10 * time.Minute)
-		isLinkUp.Store(true)
-		advanceTime(time.Minute)
-		knownissue.ExpectFailure(t, hq.getPartition(name).State == api.PartitionBuilt, "no run of the partition has served the want of its tick")
-	})
-}

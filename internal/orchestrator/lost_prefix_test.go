@@ -150,3 +150,36 @@ func TestOptionalInputInTheLostPrefixOfAMirrorIsNotOmitted(t *testing.T) {
 		}
 	})
 }
+
+func TestInstanceThatOmittedALostInputDuringACutIsNotUsedAfterIt(t *testing.T) {
+	runWithLostOptionalInput(t, func(t *testing.T, hq, _ *testRealm, isLinkUp *atomic.Bool) {
+		const name = "hq/report/1/new"
+		isLinkUp.Store(false)
+		hq.build(name)
+		isLinkUp.Store(true)
+		hq.requireIdle()
+		require.Equal(t, api.PartitionTainted, hq.getPartition(name).State)
+		hq.restartNode()
+		require.Contains(t, hq.awaitWant(hq.createWant(name), api.WantFailed).Message, "taint it to build it again")
+
+		call(t, hq.CreateTaint, api.CreateTaintRequest{Partition: "site/weather/1"})
+		hq.requireIdle()
+		require.Len(t, hq.getPartition(name).Inputs, 1)
+		hq.requireRunCount(name, 2)
+	})
+}
+
+func TestLostInputOfARetiredRealmIsOmittedOnce(t *testing.T) {
+	runWithLostOptionalInput(t, func(_ *testing.T, hq, _ *testRealm, isLinkUp *atomic.Bool) {
+		const name = "hq/report/1/new"
+		hq.awaitWant(hq.createWant(name), api.WantFailed)
+		isLinkUp.Store(false)
+		store := &retiredMirrorStore{Store: hq.settings.Store, realm: "site"}
+		store.isRetired.Store(true)
+		hq.settings.Store = closedSiteStore{store}
+		hq.restartNode()
+		hq.build(name)
+		hq.requireIdle()
+		hq.requireRunCount(name, 1)
+	})
+}

@@ -170,6 +170,7 @@ type WantOutcome struct {
 	// FailedInput is the direct or indirect input that caused the failure.
 	FailedInput string `json:"failed_input,omitempty"`
 	// AwaitedInput is the direct one. Once it is built, the partition is requested again. It needs format version 2.
+	// The want's own partition stands for the optional inputs that its failed run has omitted.
 	AwaitedInput string `json:"awaited_input,omitempty"`
 	// Superseded marks the cancel of an input's want by the scheduler.
 	Superseded bool `json:"superseded,omitempty"`

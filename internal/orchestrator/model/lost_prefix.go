@@ -1,6 +1,9 @@
 package model
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
 )
@@ -28,4 +31,21 @@ func (r Reader) ReadPastLostPrefix(request api.ReadStreamRequest) (api.StreamPag
 		}
 	}
 	return page, err
+}
+
+// TypeLostInstanceReported has the api.Instance with which an owner has answered a want, although its record
+// is in the lost prefix of a mirror. It needs format version 2, whose earlier releases skip it.
+const TypeLostInstanceReported = "LostInstanceReported"
+
+// NameLostInstanceStream returns the stream of the LostInstanceReported events of realm for another
+// realm's partition name. It has a digest, because the name could exceed the length of a stream's.
+func NameLostInstanceStream(realm, name string) string {
+	digest := sha256.Sum256([]byte(name))
+	return KindScheduler.Stream(realm, "lost/"+hex.EncodeToString(digest[:16]))
+}
+
+// FindLostInstanceReport returns the position of the last LostInstanceReported event of realm for the partition name, or 0.
+func (r Reader) FindLostInstanceReport(realm, name string) (api.Position, error) {
+	last, _, err := r.ReadEvent(NameLostInstanceStream(realm, name), api.StreamEnd)
+	return last.Position, IgnoreLost(err)
 }

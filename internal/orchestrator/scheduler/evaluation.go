@@ -27,7 +27,11 @@ func (s *Scheduler) evaluateChanges() {
 	for count := 0; s.decidedWants.Len() > 0 && count < maxRoundDecisions; count++ {
 		key := model.Key{Kind: model.KindWant, Name: s.decidedWants.popName()}
 		if want := s.state.Wants[key.Name]; want != nil && !s.isDelayed(key) {
-			s.endWant(s.addDecision(key), want, *want.Outcome)
+			s.attemptStep(key, func() error {
+				outcome, err := s.awaitOmittedInputs(want.Partition, *want.Outcome)
+				s.endWant(s.addDecision(key), want, outcome)
+				return err
+			})
 		}
 	}
 	s.budget = roundBudget

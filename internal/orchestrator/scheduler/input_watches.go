@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -27,13 +28,13 @@ var inputWatchKey = model.Key{Kind: model.KindStale, Name: "inputs"}
 func (s *Scheduler) checkInputWatches() error {
 	if len(s.uncheckedWatches) == 0 {
 		s.uncheckedWatches = slices.Sorted(maps.Keys(s.state.InputWatches))
+		maps.DeleteFunc(s.omittedInputs, func(watch *model.InputWatch, _ []string) bool { return s.state.InputWatches[watch.Inputs[0]] != watch })
 	}
 	decision := s.newDecision(inputWatchKey)
 	for s.watchReadCount = 0; len(s.uncheckedWatches) > 0 && s.watchReadCount < maxPollWatchReads; {
 		name := s.uncheckedWatches[0]
 		s.uncheckedWatches = s.uncheckedWatches[1:]
 		if watch := s.state.InputWatches[name]; watch != nil && (watch.RunID != "" || s.state.Targets[name] == nil) {
-			s.watchReadCount += len(watch.Inputs)
 			if err := s.checkInputWatch(decision.Batch, name, watch); err != nil {
 				return err
 			}
@@ -44,9 +45,20 @@ func (s *Scheduler) checkInputWatches() error {
 }
 
 func (s *Scheduler) checkInputWatch(batch *model.Batch, name string, watch *model.InputWatch) error {
+	inputs, err := s.listWatchedInputs(name, watch)
+	if err != nil {
+		return err
+	}
+	s.watchReadCount += max(1, len(inputs))
 	var built []string
-	for _, input := range watch.Inputs {
+	for _, input := range inputs {
 		head, err := s.readHead(input)
+		if model.IsLost(err) && watch.RunID != "" {
+			var isReported bool
+			if isReported, err = s.isLostInstanceReported(input, watch.RunID); isReported {
+				built = append(built, input)
+			}
+		}
 		if err != nil && !model.IsUnreadable(err) {
 			return err
 		}
@@ -98,4 +110,44 @@ func (s *Scheduler) isBuiltFromConsumer(input string, head model.PartitionHead, 
 		slog.Warn("dependency cycle: an optional input stays omitted because it is built from its consumer", "partition", consumer, "input", input)
 	}
 	return isCyclic, err
+}
+
+// listWatchedInputs returns the inputs of watch, or those that it stands for after awaitOmittedInputs.
+func (s *Scheduler) listWatchedInputs(name string, watch *model.InputWatch) (inputs []string, err error) {
+	if watch.RunID != "" || !slices.Equal(watch.Inputs, []string{name}) {
+		return watch.Inputs, nil
+	}
+	inputs, isCached := s.omittedInputs[watch]
+	if !isCached {
+		if _, inputs, err = s.readFailedRun(name); err == nil {
+			s.omittedInputs[watch] = inputs
+		}
+	}
+	return inputs, err
+}
+
+// awaitOmittedInputs makes outcome, if it is the failure of a run of the partition name, repeat its want once an input that the run
+// has omitted is built. AwaitedInput has room for one name, so the partition's own stands for them. An earlier release waits for that partition.
+func (s *Scheduler) awaitOmittedInputs(name string, outcome model.WantOutcome) (model.WantOutcome, error) {
+	if outcome.State != api.WantFailed || outcome.FailedInput != "" || s.topology.FormatVersion < format.V2 {
+		return outcome, nil
+	}
+	runID, omitted, err := s.readFailedRun(name)
+	if runID == outcome.RunID && len(omitted) > 0 {
+		outcome.AwaitedInput = name
+	}
+	return outcome, err
+}
+
+// readFailedRun returns the last run of the local partition name and its omitted inputs, if it has failed and its job has optional inputs.
+func (s *Scheduler) readFailedRun(name string) (runID string, omitted []string, _ error) {
+	if job, _ := s.state.ActiveJobs().FindJob(name); job == nil || len(job.Info.OptionalInputs) == 0 {
+		return "", nil, nil
+	}
+	head, err := s.readHead(name)
+	if err != nil || head.State != api.PartitionFailed {
+		return "", nil, model.IgnoreLost(err)
+	}
+	run, err := s.environment.Reader.ReadScheduledRun(s.state.Realm, head.RunID)
+	return head.RunID, run.OmittedInputs, err
 }

@@ -31,7 +31,7 @@ func (s *Scheduler) awaitInputs(parent *vertex, target *model.Target, missing []
 			message := model.FormatMessage("input %s is not built, and %s", name, api.AsError(err, api.CodeInternal).Message)
 			s.failUntilBuilt(parent.name, name, model.InputFailure{Outcome: model.WantOutcome{State: api.WantFailed, Message: message}, Position: s.state.Position + 1})
 			return nil
-		} else if err != nil {
+		} else if model.IgnoreLost(err) != nil {
 			return err
 		}
 	}

@@ -121,9 +121,10 @@ func (s *Scheduler) importWantOutcome(batch *model.Batch, origin, id string, out
 			return err
 		}
 	}
-	if answer.State == api.WantSatisfied && want.Source == model.SourceInput {
+	if answer.State == api.WantSatisfied && isInputSource(want.Source) {
 		// The record precedes the answer, so a further want would not make it readable.
 		if _, err := s.environment.Reader.ReadPartition(want.Partition); model.IsLost(err) {
+			s.reportLostInstance(batch, api.Instance{Partition: want.Partition, RunID: answer.RunID})
 			answer = &model.WantOutcome{State: api.WantFailed, Message: lostRecordMessage}
 		}
 	}

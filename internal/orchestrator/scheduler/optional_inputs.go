@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/format"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
@@ -43,8 +44,12 @@ func (s *Scheduler) omitOptionalInputs(name string, target *model.Target, resolu
 	for _, input := range resolution.Missing {
 		_, isOptional := slices.BinarySearch(resolution.MissingOptional, input)
 		_, wasOmitted := slices.BinarySearch(previous.OmittedInputs, input)
-		isLost := !wasOmitted && slices.Contains(resolution.Lost, input)
-		isOptional = isOptional && (!isLost || !s.hasLostInstance(target, previous, input))
+		isLost, reportPosition := slices.Contains(resolution.Lost, input), api.Position(0)
+		if isLost && err == nil {
+			reportPosition, err = s.environment.Reader.FindLostInstanceReport(s.state.Realm, input)
+		}
+		isLost = isLost && (!wasOmitted || reportPosition > 0)
+		isOptional = isOptional && (!isLost || !s.hasLostInstance(target, previous, input, reportPosition > 0))
 		_, hasFailed := s.state.FindInputFailure(target, input)
 		if !isOptional || !hasFailed && !slices.Contains(invalid, input) {
 			requested = append(requested, input)
@@ -65,12 +70,30 @@ func (s *Scheduler) omitOptionalInputs(name string, target *model.Target, resolu
 }
 
 // hasLostInstance reports whether input, whose record is unreadable, is known to be built: its owner has
-// reported an instance, or it has not answered and previous has used one. Such an input counts as required.
-func (s *Scheduler) hasLostInstance(target *model.Target, previous model.PartitionRecord, input string) bool {
+// reported an instance, or it has not answered and either wasReported is true or previous has used one. Such an input counts as required.
+func (s *Scheduler) hasLostInstance(target *model.Target, previous model.PartitionRecord, input string, wasReported bool) bool {
 	if failure, hasFailed := s.state.FindInputFailure(target, input); hasFailed {
 		return failure.Outcome.FailedInput == input && strings.HasSuffix(failure.Outcome.Message, lostRecordMessage)
 	}
-	return slices.ContainsFunc(previous.Inputs, func(used api.Instance) bool { return used.Partition == input })
+	return wasReported || slices.ContainsFunc(previous.Inputs, func(used api.Instance) bool { return used.Partition == input })
+}
+
+// reportLostInstance records that instance exists, for the consumers that have omitted it while its owner did not answer.
+func (s *Scheduler) reportLostInstance(batch *model.Batch, instance api.Instance) {
+	if s.topology.FormatVersion >= format.V2 {
+		batch.Add(model.NameLostInstanceStream(s.state.Realm, instance.Partition), api.AnyVersion, model.TypeLostInstanceReported, instance)
+	}
+}
+
+// isLostInstanceReported reports whether the owner of the unreadable input has reported an instance since the run runID was planned.
+// An earlier report does not count: the owner has failed the input since, and a rebuild would omit it again.
+func (s *Scheduler) isLostInstanceReported(input, runID string) (bool, error) {
+	position, err := s.environment.Reader.FindLostInstanceReport(s.state.Realm, input)
+	if position == 0 {
+		return false, err
+	}
+	run, err := s.environment.Reader.ReadScheduledRun(s.state.Realm, runID)
+	return err == nil && position > run.CheckedPosition, err
 }
 
 // listInvalidOptionalInputs returns the built optional inputs that a taint reaches, but that their owner, which may be cut off, has not tainted.

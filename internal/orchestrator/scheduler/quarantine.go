@@ -61,7 +61,11 @@ func (s *Scheduler) endDeferredFailures(capacity *model.Capacity) {
 			delete(s.deferredFailures, name)
 		case s.decided[key] || s.isDelayed(key):
 		case !s.state.AwaitsEvidence(target, capacity, s.ready.containsJob(target.DeferredFailure.Job.Name)):
-			s.endWants(name, target.DeferredFailure.Outcome)
+			s.attemptStep(key, func() error {
+				outcome, err := s.awaitOmittedInputs(name, target.DeferredFailure.Outcome)
+				s.endWants(name, outcome)
+				return err
+			})
 		}
 	}
 }

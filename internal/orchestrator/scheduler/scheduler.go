@@ -205,6 +205,8 @@ type plan struct {
 	// watchReadCount counts the partitions that checkInputWatches has read in this poll.
 	watchReadCount int
 	cyclicInputs   map[cyclicInput]bool
+	// omittedInputs caches the results of listWatchedInputs that need a read.
+	omittedInputs map[*model.InputWatch][]string
 }
 
 // retry counts the consecutive failures of a key until the monotonic time resetAt.
@@ -370,6 +372,7 @@ func (s *Scheduler) resetPlan(now time.Duration) {
 		jobsWithInvalidTimes: make(map[string]bool),
 		unsearchedJobs:       make(map[string]api.Position),
 		cyclicInputs:         make(map[cyclicInput]bool),
+		omittedInputs:        make(map[*model.InputWatch][]string),
 	}
 	s.markAllDirty()
 }
