@@ -41,7 +41,17 @@ A tester then showed a regression: an HTTP member that repeated its refused poll
 
 Cost: an administrator cannot drain the group of a limited user unless the filter excludes the other streams.
 
-## Still open: a new grant that only some users of a group have
+## A new grant that only some users of a group have
 
-Those users receive its streams and the others pass them. Requiring the new grant of every member would end the members of any node that has not reloaded its users file yet,
-so each new site would stop a correctly configured group. `TestKnownIssueGroupPassesNoEventOfANewGrantThatOnlySomeOfItsUsersHave` shows it.
+Those users received its streams and the others passed them. So did a group's only user during a run without that grant.
+Requiring the new grant of every member was first rejected: it would end the members of any node that has not reloaded its users file yet, so each new site would stop a correctly configured group.
+
+A reader now stops before its first event outside the recorded grants, records the narrowest known prefix of that stream, and reads again. From then on every join, report and read needs that prefix.
+For 5 minutes its lack is `unavailable`, so a follower waits for its node while others take its shards.
+
+Recording a grant as soon as a user has it was simpler, but an unrelated grant of one user would then lock out the others of a group that filters only by type.
+
+`TestGroupPassesNoEventOfANewGrantThatOnlySomeOfItsUsersHave` in `test/security` and the three tests of `internal/consumergroup/added_grants_test.go` failed before.
+
+Cost: one record and one new assignment per added prefix. After the removal of such a grant, the group stops until a reset.
+Events that a member passes before the group has recorded the grant are not delivered, like those from before the grant. Earlier members ignore the record.

@@ -16,3 +16,6 @@ A node now answers `unavailable` for 9 s after it first sees the history, by whi
 
 **Limit.** Without a direct link, as during a cut or for a relayed mirror, the acceptance is still provisional. The token does not move meanwhile, so the refusal comes later.
 `TestKnownIssueTokenOfAnUnknownHistoryIsRefusedWithoutALink` shows that. A refusal would also hit the valid tokens of a site that was restored during the cut.
+
+Answering `unavailable` without a link was considered again and not built. One such point would stop a whole merged replay for as long as that site is cut off,
+also for a valid token, whose right answer is the empty page. The two requests are equal.

@@ -164,8 +164,10 @@ type testMember struct {
 	hasEnded  bool
 }
 
-func (f *fixture) joinGroup() *testMember {
-	m := &testMember{connection: &connection{Store: f.hq}}
+func (f *fixture) joinGroup() *testMember { return f.joinGroupThrough(f.hq) }
+
+func (f *fixture) joinGroupThrough(store api.Store) *testMember {
+	m := &testMember{connection: &connection{Store: store}}
 	joined, err := Join(f.t.Context(), m.connection, groupName, f.options)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = joined.Close() })
@@ -173,8 +175,9 @@ func (f *fixture) joinGroup() *testMember {
 	return m
 }
 
-func (f *fixture) startMember() *testMember {
-	m := f.joinGroup()
+func (f *fixture) startMember() *testMember { return f.startReading(f.joinGroup()) }
+
+func (f *fixture) startReading(m *testMember) *testMember {
 	go func() {
 		for page, err := range m.ReadPages(f.t.Context()) {
 			m.updateRecord(func() { m.events, m.err = append(m.events, page.Events...), err })

@@ -9,11 +9,11 @@ import (
 
 // checkGrants refuses a user who cannot read everything that the first member could. A replay omits
 // unreadable events, so that member would move the tokens of its shards past events that nobody has received.
-func (g *group) checkGrants(settings *api.GroupSettings) error {
-	if missing, isMissing := FindMissingGrant(settings, g.status.ReadPrefixes); isMissing {
+func (g *group) checkGrants(s *state) error {
+	if missing, isMissing := FindMissingGrant(s.settings, g.status.ReadPrefixes); isMissing {
 		return api.Errorf(api.CodePermissionDenied, "group %q receives streams with the prefix %q, for which this user lacks a read grant", g.name, missing)
 	}
-	return nil
+	return g.checkAddedGrants(s)
 }
 
 // FindMissingGrant returns a prefix that settings select and readPrefixes, as in api.Status, do not cover.

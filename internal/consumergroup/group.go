@@ -62,6 +62,10 @@ func (g *group) refreshStatus(ctx context.Context) error {
 	if g.state.settings != nil && time.Since(g.statusAt)+g.statusDelay < min(g.state.renewalInterval(), api.DefaultGroupLease) && !g.state.hasSuspects() {
 		return nil
 	}
+	return g.loadStatus(ctx)
+}
+
+func (g *group) loadStatus(ctx context.Context) error {
 	requestedAt := time.Now()
 	status, err := g.store.Status(ctx)
 	switch {

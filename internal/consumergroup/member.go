@@ -97,6 +97,8 @@ func newEventKey(event *api.Event) eventKey {
 type session struct {
 	state       state
 	streamLimit []string
+	// propagationEnd is that of the last added grant, or zero.
+	propagationEnd time.Time
 	// ctx is canceled under Member.mutex. The session then delivers no further page.
 	ctx  context.Context
 	stop context.CancelFunc
@@ -110,6 +112,8 @@ type session struct {
 	skipCount, savedSkipCount int
 	delivered, saved          api.Cursor
 	acknowledged              eventKey
+	// unrecordedStream is as in report.
+	unrecordedStream string
 	// hasRedelivered is true if the session has delivered Member.lastAcknowledged as its first event.
 	hasRedelivered bool
 }
@@ -153,6 +157,10 @@ func (m *Member) ReadPages(ctx context.Context) iter.Seq2[Page, error] {
 		defer context.AfterFunc(m.lifetime, func() { cancel(context.Cause(m.lifetime)) })()
 		for current := (*session)(nil); m.changed.WaitUntil(ctx, func() bool { return m.takeSession(&current) }) == nil; {
 			isFinished, err := m.deliverSession(ctx, current, yield)
+			if unrecorded, isUnrecorded := errors.AsType[*unrecordedGrantError](err); isUnrecorded {
+				m.updateSession(func() { current.unrecordedStream, err = unrecorded.stream, nil })
+			}
+			err = deferDenial(err, current.propagationEnd)
 			isInterrupted := current.ctx.Err() != nil || ctx.Err() != nil
 			m.updateSession(current.stop)
 			if isFinished {
@@ -206,7 +214,8 @@ func (m *Member) openReader(ctx context.Context, current *session) (*reader, err
 	}
 	opened := newReader(&start, indexes)
 	opened.request.Wait, opened.request.Limit, opened.request.ReuseBuffers = m.options.Wait, m.options.Limit, m.options.ReuseBuffers
-	opened.request.Filter.RequiredPrefixes, opened.streamLimit = ListRequiredPrefixes(start.settings), current.streamLimit
+	opened.request.Filter.RequiredPrefixes = ListRequiredPrefixes(start.replacePrefixes(start.listRecordedGrants()...))
+	opened.requireGrants(&start, current.streamLimit)
 	m.updateSession(func() { current.tracker.Token = decodeToken(opened.request.Token) })
 	return opened, opened.checkStarts(ctx, m.store)
 }

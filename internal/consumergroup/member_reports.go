@@ -78,7 +78,7 @@ func (m *Member) buildReport() (_ report, markSaved func()) {
 	current := m.session
 	acknowledged, skipCount, hasLoadedTokens := current.acknowledged, current.skipCount, current.loadedTokens != nil
 	built := report{
-		id: m.id, progress: progress{version: current.state.version, loadedTokens: current.loadedTokens},
+		id: m.id, unrecordedStream: current.unrecordedStream, progress: progress{version: current.state.version, loadedTokens: current.loadedTokens},
 		isDrained: current.ctx.Err() != nil && current.isAcknowledged(), needsLease: current.isAwaitingLease || !current.isAcknowledged(),
 	}
 	if acknowledged.Cursor != current.saved {
@@ -119,5 +119,9 @@ func (m *Member) adoptState(isDrained bool) {
 
 func (m *Member) startSession() {
 	m.session = &session{state: m.group.state.clone(), streamLimit: m.group.findStreamLimit(&m.group.state)}
+	// A member with a stream limit has other denials, which are permanent.
+	if added := m.group.state.listAddedGrants(); len(added) > 0 && m.session.streamLimit == nil {
+		m.session.propagationEnd = m.group.findPropagationEnd(added[len(added)-1])
+	}
 	m.session.ctx, m.session.stop = context.WithCancel(m.lifetime)
 }

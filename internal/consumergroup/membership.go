@@ -82,7 +82,7 @@ func (g *group) admitMember(next *state, id string, settings api.GroupSettings) 
 	if err := g.checkUsable(); err != nil || next.hasMember(id) {
 		return err
 	}
-	if err := cmp.Or(requireSameSettings(g.name, settings, next.settings), g.checkGrants(next.settings)); err != nil {
+	if err := cmp.Or(requireSameSettings(g.name, settings, next.settings), g.checkGrants(next)); err != nil {
 		return err
 	}
 	now := g.readClock()
@@ -104,18 +104,27 @@ type report struct {
 	// needsLease is true if the member has events in progress or to deliver.
 	needsLease bool
 	isLeaving  bool
+	// unrecordedStream, unless it is empty, is that of an unrecordedGrantError.
+	unrecordedStream string
 }
 
 // submitReport applies the report of a member, which also evicts others. It changes nothing if that member has been evicted.
 func (g *group) submitReport(ctx context.Context, sent report) error {
+	if sent.unrecordedStream != "" || g.checkAddedGrants(&g.state) != nil {
+		// The last status may predate the grant.
+		if err := g.loadStatus(ctx); err != nil {
+			return err
+		}
+	}
 	return g.updateState(ctx, func(next *state) error {
 		if err := g.checkUsable(); err != nil || !next.hasMember(sent.id) {
 			return err
 		}
-		if err := g.checkGrants(next.settings); err != nil {
+		if err := g.checkGrants(next); err != nil {
 			return err
 		}
 		g.recordUser(next)
+		g.recordGrant(next, sent.unrecordedStream)
 		now, own, made := g.readClock(), next.members[sent.id], sent.progress
 		if (sent.isLeaving || now.Sub(own.RenewedAt).Abs() >= scanSaveInterval) && next.isScanWorthSaving(sent.id, made.scanned) {
 			made.token = made.scanned

@@ -2,6 +2,7 @@ package consumergroup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -92,7 +93,9 @@ func (p Poller) Poll(ctx context.Context, receipt Receipt, limit int, maxWait ti
 		start := g.state
 		var page api.EventPage
 		page, err = p.readShards(ctx, g, limit, deadline)
-		switch {
+		switch unrecorded, isUnrecorded := errors.AsType[*unrecordedGrantError](err); {
+		case isUnrecorded:
+			err = p.submitReport(ctx, g, report{isDrained: true, unrecordedStream: unrecorded.stream})
 		case api.CodeOf(err) == api.CodePermissionDenied && g.findStreamLimit(&start) != nil:
 			// A repeated poll would renew the lease, so no other member would get these shards.
 			_ = p.submitReport(ctx, g, report{isLeaving: true})
@@ -110,7 +113,8 @@ func (p Poller) Poll(ctx context.Context, receipt Receipt, limit int, maxWait ti
 func (p Poller) readShards(ctx context.Context, g *group, limit int, deadline time.Time) (page api.EventPage, err error) {
 	start := g.state
 	opened := newReader(&start, start.listShards(p.MemberID))
-	opened.request.Limit, opened.streamLimit = max(limit, probePageEvents), g.findStreamLimit(&start)
+	opened.request.Limit = max(limit, probePageEvents)
+	opened.requireGrants(&start, g.findStreamLimit(&start))
 	startToken := opened.request.Token
 	err = opened.checkStarts(ctx, p.Store)
 	for isDone := false; err == nil && !isDone; {

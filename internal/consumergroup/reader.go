@@ -10,6 +10,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/log/history"
+	"github.com/kolvana/realmlog/internal/replay"
 )
 
 // maxUnsavedSkips is the count of skipped events after which a member saves its tokens although it has
@@ -31,8 +32,9 @@ type reader struct {
 	starts []*shardStart
 	// resetPoints has those of state.resetPoints that are ahead of the first request.
 	resetPoints history.Token
-	// streamLimit is set before the first read of a member; see findStreamLimit.
-	streamLimit []string
+	// recordedGrants and streamLimit are set before the first read of a member; see requireGrants.
+	recordedGrants replay.Grants
+	streamLimit    []string
 	// request continues after the last page of selectEvents. It and the following are the only mutable fields.
 	request   api.ReadEventsRequest
 	skipCount int

@@ -41,6 +41,7 @@ func Reset(ctx context.Context, store api.Store, name string, target api.GroupRe
 func (g *group) resetShards(ctx context.Context, next *state, target api.GroupResetTarget) (err error) {
 	filter := next.settings.Filter()
 	next.assignOrigins(g.listSelectedOrigins(filter))
+	next.setAddedGrants(nil)
 	head, err := g.readHeadToken(ctx, filter)
 	rewound, losses := map[api.Token]api.Token{"": ""}, map[string]api.Position{}
 	confirmedRealms, hasRealms := strings.CutPrefix(string(target), string(api.ResetToSaved)+":")

@@ -116,10 +116,10 @@ func (s *state) listOrigins(indexes ...int) (origins []string) {
 	return origins
 }
 
-// continuesShards reports whether member id has the shards that it had in earlier, unchanged, and may keep them.
+// continuesShards reports whether member id has the shards that it had in earlier, unchanged and under the same grants, and may keep them.
 func (s *state) continuesShards(earlier *state, id string) bool {
 	indexes := s.listShards(id)
-	return s.hasMember(id) && slices.Equal(indexes, earlier.listShards(id)) && slices.Equal(s.listOrigins(indexes...), earlier.listOrigins(indexes...)) &&
+	return s.hasMember(id) && len(s.listAddedGrants()) == len(earlier.listAddedGrants()) && slices.Equal(indexes, earlier.listShards(id)) && slices.Equal(s.listOrigins(indexes...), earlier.listOrigins(indexes...)) &&
 		!slices.ContainsFunc(indexes, func(index int) bool {
 			return s.shards[index].Successor != "" || s.shards[index].Epoch > earlier.version
 		})

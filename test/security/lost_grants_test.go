@@ -15,7 +15,6 @@ import (
 	"github.com/kolvana/realmlog/client"
 	"github.com/kolvana/realmlog/internal/auth"
 	"github.com/kolvana/realmlog/internal/auth/login"
-	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/consumergroup"
 	"github.com/kolvana/realmlog/internal/protoconv"
 	"github.com/kolvana/realmlog/internal/replay"
@@ -186,12 +185,15 @@ func TestMemberWithWiderGrantsReceivesOnlyTheStreamsOfItsGroup(t *testing.T) {
 	f.requireGroupStreams(wider, "hq/order/1", "hq/stock/1")
 }
 
-func TestKnownIssueGroupPassesNoEventOfANewGrantThatOnlySomeOfItsUsersHave(t *testing.T) {
+func TestGroupPassesNoEventOfANewGrantThatOnlySomeOfItsUsersHave(t *testing.T) {
 	f := startFleet(t, harness.Options{})
 	first, second := f.addUser("first", append(progressGrants, stockGrant)...), f.addUser("second", append(progressGrants, stockGrant)...)
 	f.requireGroupStreams(first, "hq/stock/1")
 	f.setOrderGrant("first", first, true)
 	f.requireGroupStreams(first, "hq/order/1", "hq/stock/1")
-	_, err := f.runGroupMember(second)
-	knownissue.ExpectFailure(t, api.CodeOf(err) == api.CodePermissionDenied, "a member needs only the grants that the first member had at its join")
+	require.NoError(t, f.appendEvent(f.NewClient("hq"), "hq/order/1"))
+	_, err := client.JoinGroup(t.Context(), f.connectClient(second, "hq"), "stock", client.GroupOptions{})
+	require.ErrorContains(t, err, `"hq/order/", for which this user lacks a read grant`)
+	f.setOrderGrant("second", second, true)
+	f.requireGroupStreams(second, "hq/order/1", "hq/order/1", "hq/stock/1")
 }
