@@ -12,3 +12,6 @@ So the member splits the page, and delivers that event only if it has no predece
 **Tests.** `TestRepeatedAcknowledgePassesNoEventOfShardsThatWereTakenOver` and `TestRepeatedAcknowledgePassesNoEventThatPrecedesItsRedelivery` failed before.
 
 **Cost.** One wait for an acknowledgement, only at such a redelivery.
+
+**Related, unchanged.** A second `ReadPages` of a member waits until the pages of the first are acknowledged. Abandoning them would release shards whose events another goroutine may still be processing,
+and its late acknowledgements could pass events of other shards. The manual says to close and join again.

@@ -149,7 +149,7 @@ func (m *Member) History() api.HistoryID {
 }
 
 // ReadPages yields the events of the member's shards, in order per stream. With Wait it retries transient errors. Shards move only
-// when every delivered event is acknowledged, so an acknowledgement must not wait for a further page.
+// when every delivered event is acknowledged, so an acknowledgement must not wait for a further page. A further call also waits for that.
 func (m *Member) ReadPages(ctx context.Context) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
 		ctx, cancel := context.WithCancelCause(ctx)

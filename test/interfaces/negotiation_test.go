@@ -70,6 +70,7 @@ func TestPagesAndArrowStreamsAreTheSameInEveryContentEncoding(t *testing.T) {
 	}
 	node.requireError(t, api.CodeUnknownRealm, http.MethodGet, "/v1/events?realm=other", "", "Accept", eventtable.ArrowMediaType)
 	node.requireError(t, api.CodeInvalidArgument, http.MethodGet, "/v1/events?wait=true", "", "Accept", eventtable.ArrowMediaType)
+	node.requireError(t, api.CodeInvalidArgument, http.MethodGet, "/v1/events?min_position=1", "", "Accept", eventtable.ArrowMediaType)
 }
 
 func TestArrowStreamIsRefusedIfItsClientStopsAfterAnyZstdFrameButTheLast(t *testing.T) {

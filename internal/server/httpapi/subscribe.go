@@ -71,7 +71,10 @@ type replaySubscription struct{ api.ReadEventsRequest }
 
 func (s *replaySubscription) probeStart(ctx context.Context, store api.Store) (bool, error) {
 	probe := s.ReadEventsRequest
-	probe.MinPosition, probe.Limit = 0, selectProbeLimit(s.Limit)
+	probe.Limit = selectProbeLimit(s.Limit)
+	if probe.Realm != "" {
+		probe.MinPosition = 0 // It would block. Without Realm, the store refuses it.
+	}
 	_, err := store.ReadEvents(ctx, probe)
 	return false, err
 }
