@@ -75,18 +75,27 @@ func (s *Store) runFloorWriter(ctx context.Context) error {
 		}
 		return s.measureLog(filepath.Join(machine.MirrorsDirectory, log.PeerName))
 	}
+	loss := s.loadUpstreamLoss()
 	for pause := retentionInterval; s.config.Retention != (RetentionConfig{}) && notify.Sleep(ctx, pause) == nil; {
 		var err error
 		var limits map[string]api.Position
 		start, pauseFactor := time.Now(), time.Duration(measurementPauseFactor)
-		if s.findLeadingTerm() > 0 {
+		if planner.KeepsOwnLog = loss.isReported.Load(); s.findLeadingTerm() > 0 {
 			limits, err = planner.PlanFloors(s.machine.View())
 		}
-		if limits != nil {
+		// The wait for the uplink is no work, so it does not lengthen the pause.
+		checkStart := time.Now()
+		awaitsAnswer := loss.refreshState(ctx, limits[s.config.Realm] > s.machine.View().Floor().Position)
+		start = start.Add(time.Since(checkStart))
+		hasLoss := loss.isReported.Load()
+		if limits != nil && !awaitsAnswer && (planner.KeepsOwnLog || !hasLoss) {
 			err, pauseFactor = s.raiseFloors(ctx, limits), 0
 		}
 		if err != nil {
 			pauseFactor = failurePauseFactor
+		}
+		if hasLoss {
+			err = errors.Join(err, errUpstreamLoss)
 		}
 		s.floorError.Store(&err)
 		pause = min(max(retentionInterval, pauseFactor*time.Since(start)), maxMeasurementPause)

@@ -99,6 +99,7 @@ func TestNewArchiveContinuesAfterTheEventsThatWereLostWithThePreviousOne(t *test
 	local.Stop("hq-1")
 	local.unmountArchive()
 	require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
+	local.acceptLoss()
 	local.Restart("hq-1")
 
 	firstKept := findStoredLog(local.WaitForStatus("hq-1", func(status api.Status) bool { return status.Ready }), placedSite).FirstLocalPosition

@@ -112,3 +112,22 @@ func TestKnownIssueNewArchiveKeepsTheSegmentsOfACopyFromBeforeARestoreAndALaterD
 	require.NoError(t, continueEarlierCopy(t, false, true))
 	knownissue.ExpectFailure(t, continueEarlierCopy(t, true, true) == nil, "no chain hash connects the segments of an earlier history with the local events")
 }
+
+func TestLossIsReportedOnlyAboveTheFloorOfAnotherRealmUntilItIsAccepted(t *testing.T) {
+	t.Parallel()
+	f := newSensorFixture(t, 2200)
+	f.inherited = f.archiveAndClean(f.newWriter(), 1100).Catalog
+	lostEnd := f.inherited.End.Position
+	requireLoss := func(after api.Position, expected bool) {
+		hasLoss, err := f.newReader(0, false).HasUnacceptedLoss(f.inherited, after)
+		require.NoError(t, err)
+		require.Equal(t, expected, hasLoss, "after position %d", after)
+	}
+	requireLoss(0, false)
+	f.startNewArchive(new(objectstoretest.Memory), lostEnd, 2200)
+	requireLoss(0, true)
+	requireLoss(lostEnd-1, true)
+	requireLoss(lostEnd, false)
+	require.NoError(t, f.store.Create(t.Context(), AcceptLossKey, nil))
+	requireLoss(0, false)
+}

@@ -20,6 +20,9 @@ import (
 // newArchiveKey is the object with which an operator lets a realm upload its logs again, to a store that has lost them.
 const newArchiveKey = "new-archive"
 
+// AcceptLossKey is the object with which an operator lets other realms delete their copies of the events that the store has lost.
+const AcceptLossKey = "accept-loss"
+
 // lostCatalogLevel is above the level of every entry of a catalog, and below that at which FindSegment starts.
 const lostCatalogLevel = math.MaxUint8 - 1
 
@@ -34,7 +37,11 @@ var errRemounted = errors.New("the filesystem of the store was mounted or unmoun
 
 // IsNewArchive reports whether an operator has declared the earlier content of the store lost.
 func (r *Reader) IsNewArchive(ctx context.Context) (bool, error) {
-	_, err := r.store.read(ctx, newArchiveKey, 0)
+	return r.hasObject(ctx, newArchiveKey)
+}
+
+func (r *Reader) hasObject(ctx context.Context, key string) (bool, error) {
+	_, err := r.store.read(ctx, key, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -252,11 +259,24 @@ func (u *logUpload) startAfterLostCatalog(ctx context.Context, lostKey string) e
 
 // CheckNothingLost returns an error if the store is unreachable, or if catalog has lost events up to position end with an earlier archive.
 func (r *Reader) CheckNothingLost(catalog Catalog, end api.Position) error {
+	return r.checkRangeNotLost(catalog, 0, end)
+}
+
+func (r *Reader) checkRangeNotLost(catalog Catalog, after, end api.Position) error {
 	page, err := r.loadPage(catalog.lastKey)
 	for _, entry := range page {
-		if err == nil && entry.level == lostCatalogLevel && entry.After.Position < end {
-			_, err = r.FindSegment(catalog, entry.After.Position+1)
+		if err == nil && entry.level == lostCatalogLevel && entry.After.Position < end && entry.End.Position > after {
+			_, err = r.FindSegment(catalog, max(entry.After.Position, after)+1)
 		}
 	}
 	return err
+}
+
+// HasUnacceptedLoss reports whether catalog has lost events that follow position after with an earlier archive, unless the store has AcceptLossKey.
+func (r *Reader) HasUnacceptedLoss(catalog Catalog, after api.Position) (bool, error) {
+	if err := r.checkRangeNotLost(catalog, after, catalog.End.Position); !event.IsLost(err) {
+		return false, err
+	}
+	isAccepted, err := r.hasObject(r.lifetime, AcceptLossKey)
+	return !isAccepted, err
 }

@@ -242,3 +242,18 @@ func TestReplaySinceNeedsNoArchiveOnANodeWithoutLocalEvents(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, recent[0].ID, page.Events[len(page.Events)-1].ID)
 }
+
+func TestKnownIssueCutOffSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive(t *testing.T) {
+	// The site knows the same as one whose uplink still has its archive.
+	site := openSmallFiles(t, nil, nil)
+	for range 4 {
+		site.AppendEvents("event", 600)
+	}
+	site.Commit(machine.EncodeUpstreamArchived(site.ReadMark(2000)))
+	_, err := site.View().CheckUpstreamLoss()
+	require.Error(t, err)
+	planner := machine.FloorPlanner{MeasureLog: func(machine.Log) int64 { return 1 << 30 }, MeasureExcess: func() int64 { return 1 << 30 }}
+	limits, err := planner.PlanFloors(site.View())
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, limits["site"] == 0, "a site that cannot ask its uplink deletes what was once reported as archived")
+}

@@ -109,6 +109,9 @@ func (v *View) ServeUplinkRequest(request []byte, authorize func(origin string) 
 	if err := authorize(origin); err != nil {
 		return nil, err
 	}
+	if kind == requestLossCheck {
+		return v.serveLossCheck(origin, floor.Position)
+	}
 	log, err := v.findLogWithMark(origin, floor)
 	if err != nil {
 		return nil, err

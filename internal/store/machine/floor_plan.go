@@ -29,6 +29,8 @@ type FloorPlanner struct {
 	MeasureExcess func() int64
 	// FindArchivedPrefix returns the part of the log of origin that another realm has reported as archived.
 	FindArchivedPrefix func(origin string) history.Prefix
+	// KeepsOwnLog is set while the archive of the uplink has lost events up to View.UpstreamArchivedMark.
+	KeepsOwnLog bool
 	// endTimes caches the commit time at the end of each file, by Log.PeerName.
 	endTimes map[string]map[api.Position]time.Time
 }
@@ -68,7 +70,7 @@ func (p *FloorPlanner) findSafeEnd(view *View, log Log) (api.Position, error) {
 	switch {
 	case log.History != nil:
 		return view.findDeletableEnd(log.History, p.FindArchivedPrefix(log.History.Realm))
-	case log.Indexed == nil:
+	case log.Indexed == nil || p.KeepsOwnLog:
 		return 0, nil
 	}
 	return max(view.UpstreamArchivedMark().Position, view.machine.openArchived(view.machine.realm).End()), nil

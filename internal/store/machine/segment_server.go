@@ -22,6 +22,7 @@ const (
 	requestConfirmation
 	// requestUplink is followed only by a request for Config.CallUplink.
 	requestUplink
+	requestLossCheck
 )
 
 const maxRunBytes = 32 << 20

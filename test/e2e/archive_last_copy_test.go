@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/node"
+	"github.com/kolvana/realmlog/internal/store"
+	"github.com/kolvana/realmlog/test/harness"
+)
+
+// acceptLoss lets sites delete the events that the archive has lost.
+func (f archiveFleet) acceptLoss() {
+	require.NoError(f.t, os.WriteFile(filepath.Join(strings.TrimPrefix(f.url, "file://"), "accept-loss"), nil, 0o600))
+}
+
+func TestSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive(t *testing.T) {
+	const siteNode = placedSite + "-1"
+	local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
+	restartSite := func(maxBytes int64) {
+		local.Stop(siteNode)
+		local.EditConfig(func(config *node.Config) { config.Retention.MaxBytes = maxBytes }, siteNode)
+		local.Restart(siteNode)
+	}
+	restartSite(0)
+	writer := newRecordingWriter(t, local.Fleet, placedSite)
+	writer.newEvent = newIncompressibleEvent
+	writer.appendEvents(budgetEvents + budgetEvents/8)
+	local.WaitForStatus("hq-1", func(status api.Status) bool { return findStoredLog(status, placedSite).FirstLocalPosition > 1 })
+	local.waitUntilWithinBudget()
+	local.Stop("hq-1")
+	local.unmountArchive()
+	require.NoError(t, os.WriteFile(filepath.Join(strings.TrimPrefix(local.url, "file://"), "new-archive"), nil, 0o600))
+	local.Restart("hq-1")
+	local.appendEvents(placedSite, 1)
+	local.waitUntilArchived()
+
+	requireKeptEvents := func() {
+		status := local.WaitForStatus(siteNode, func(status api.Status) bool {
+			return strings.Contains(status.Storage.Blocker, "accept-loss") || findStoredLog(status, placedSite).FirstLocalPosition > 1
+		})
+		require.EqualValues(t, 1, findStoredLog(status, placedSite).FirstLocalPosition)
+	}
+	restartSite(store.MinRetentionBytes)
+	requireKeptEvents()
+	local.Cut(placedSite)
+	restartSite(store.MinRetentionBytes)
+	requireKeptEvents()
+
+	local.Heal(placedSite)
+	local.acceptLoss()
+	local.WaitForStatus(siteNode, func(status api.Status) bool { return findStoredLog(status, placedSite).FirstLocalPosition > 1 })
+}
