@@ -20,9 +20,13 @@ import (
 
 // continuePoint restores the only restore point of r with a backup of survivor, and returns the merged events of the site.
 func (r *archivedRealm) continuePoint(survivor *machinetest.Node) (ids []string) {
-	t := r.t
 	file, err := backuptest.TakeBackup(survivor.View(), api.BackupRequest{})
-	require.NoError(t, err)
+	require.NoError(r.t, err)
+	return r.continuePointWithFile(file)
+}
+
+func (r *archivedRealm) continuePointWithFile(file []byte) (ids []string) {
+	t := r.t
 	reader, err := backup.NewReader(bytes.NewReader(file))
 	require.NoError(t, err)
 	points, err := machine.ListRestorePoints(archive.NewReader(t.Context(), archive.ReaderConfig{Store: r.objects, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{})}), "hq")
@@ -70,4 +74,31 @@ func TestSalvageExtendsOnlyTheMirrorsThatItContinues(t *testing.T) {
 			require.Equal(t, listSiteEventIDs(r.site)[:testCase.expectedCount], r.continuePoint(survivor))
 		})
 	}
+}
+
+func TestSalvageWithoutRaftStateHasAMirrorWhosePrefixIsOnlyInTheArchive(t *testing.T) {
+	r := newArchivedRealm(t)
+	r.mirrorAndDelete(1200)
+	r.Mirror(r.site, 3000)
+	require.NoError(t, (&machine.SalvageStateWriter{Machine: r.Machine}).SaveChanges())
+	mirror, err := r.MirrorLog("site")
+	require.NoError(t, err)
+	_, err = mirror.Sync()
+	require.NoError(t, errors.Join(err, r.Close()))
+	r.openNode(r.fs)
+
+	r.objects.Intercept = func(_, key string, _ func() error) error { return errors.New("unreachable: " + key) }
+	rebuilt, err := r.View().PlanRebuiltBackup()
+	require.NoError(t, err)
+	require.Equal(t, []string{"site after position 0"}, rebuilt.Omissions)
+
+	r.objects.Intercept = nil
+	rebuilt, err = r.View().PlanRebuiltBackup()
+	require.NoError(t, err)
+	require.Empty(t, rebuilt.Omissions)
+	var file bytes.Buffer
+	require.NoError(t, backup.Write(&file, backup.Header{Manifest: rebuilt.Manifest}, func(logIndex int, buffer []byte, positions eventlog.Range) ([]byte, api.Position, error) {
+		return rebuilt.Logs[logIndex].Export(buffer, positions, eventlog.MaxFetchBytes)
+	}))
+	require.Equal(t, listSiteEventIDs(r.site)[:3000], r.continuePointWithFile(file.Bytes()))
 }

@@ -48,8 +48,9 @@ func (v *View) PlanRebuiltBackup() (rebuilt RebuiltBackup, _ error) {
 	}
 	rebuilt.Logs = slices.Concat(ownLogs, []*eventlog.Log{v.machine.merge})
 	var previous *indexedlog.Log
+	joiner := v.newArchiveJoiner()
 	for index, history := range stored {
-		log, isComplete, err := v.describeStoredHistory(&history, &known)
+		log, isComplete, err := v.describeStoredHistory(&history, &known, joiner)
 		if err == nil && history.Number > 0 {
 			history.Base, err = findSharedBoundary(log, previous, min(history.Watermark.Position, manifest.state.histories[index-1].Watermark.Position), 0)
 		}
@@ -73,7 +74,7 @@ func (v *View) PlanStoredMirrorBackup(name string) (rebuilt RebuiltBackup, isSto
 		return RebuiltBackup{}, false, err
 	}
 	history := &stored[index]
-	log, isComplete, err := v.describeStoredHistory(history, &known)
+	log, isComplete, err := v.describeStoredHistory(history, &known, v.newArchiveJoiner())
 	if err != nil {
 		return RebuiltBackup{}, true, err
 	}
@@ -199,20 +200,23 @@ func (m *Machine) listStoredHistories(known []History) (histories []History, _ e
 }
 
 // describeStoredHistory completes a result of listStoredHistories with its last whole append, and with what known has about it.
-func (v *View) describeStoredHistory(history *History, known *state) (_ *indexedlog.Log, isComplete bool, _ error) {
-	log, err := v.machine.OpenHistory(history)
+func (v *View) describeStoredHistory(history *History, known *state, joiner archiveJoiner) (_ *indexedlog.Log, isComplete bool, _ error) {
+	local, err := v.machine.OpenHistory(history)
 	if err != nil {
 		return nil, false, err
 	}
-	end := findLocalEnd(log, 0)
+	log, end, err := joiner.openLongestPrefix(local, history.LogName())
+	if err != nil {
+		return nil, false, err
+	}
 	// A fork has at least one event on each side.
-	isComplete = len(log.ListAbsent()) == 0 && (end > 0 || !history.IsArchive())
+	isComplete = len(local.ListAbsent()) == 0 && (end > 0 || !history.IsArchive())
 	if index := known.findLogName(history.LogName()); index >= 0 {
 		committed := &known.histories[index]
 		if committed.Deleted.Floor.Position > 0 {
 			return nil, false, v.machine.newIncompleteSalvageError(committed.Name)
 		}
-		if end, isComplete, err = v.findSalvageEnd(committed); err != nil {
+		if end, isComplete, err = v.findSalvageEnd(committed, end); err != nil {
 			return nil, false, err
 		}
 		if committed.IsArchive() == history.IsArchive() {
@@ -232,7 +236,8 @@ func (v *View) describeStoredHistory(history *History, known *state) (_ *indexed
 }
 
 // findSalvageEnd returns how much of committed a rebuilt backup has, and false if other nodes may have more that no origin resends.
-func (v *View) findSalvageEnd(committed *History) (end api.Position, isComplete bool, _ error) {
+// The parameter prefixEnd is the result of archiveJoiner.openLongestPrefix.
+func (v *View) findSalvageEnd(committed *History, prefixEnd api.Position) (end api.Position, isComplete bool, _ error) {
 	hasRaftState, watermark := v.Position() > 0, committed.Watermark.Position
 	opened := committed
 	if !hasRaftState {
@@ -246,7 +251,7 @@ func (v *View) findSalvageEnd(committed *History) (end api.Position, isComplete 
 	if hasRaftState {
 		end = findReadablePrefixEnd(log, committed)
 	} else {
-		end = findLocalEnd(log, 0)
+		end = prefixEnd
 	}
 	switch {
 	case committed.IsArchive() || hasRaftState && committed.Placement.IsPlaced():
