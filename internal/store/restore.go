@@ -43,10 +43,18 @@ func (s *Store) Restore(ctx context.Context, request api.RestoreRequest, input i
 	}
 	err = s.runBootstrap(ctx, func(version format.Version) error {
 		source, err := s.openRestoreSource(request, input, version)
-		if err == nil && request.DryRun {
+		restore := func(resolved restoreSource) (err error) {
+			incarnation, err = s.restoreBackup(ctx, resolved, request, search)
+			return err
+		}
+		switch {
+		case err != nil:
+		case request.DryRun:
 			incarnation, err = planRestore(ctx, source.Header, request, search)
-		} else if err == nil {
-			incarnation, err = s.restoreBackup(ctx, source, request, search)
+		case source.resolve != nil:
+			err = source.resolve(restore)
+		default:
+			err = restore(source)
 		}
 		incarnation.UsesArchive = source.isArchive
 		return classifyStagingError(err)
@@ -133,6 +141,8 @@ type restoreSource struct {
 	manifest  machine.Manifest
 	addEvents func(*machine.Staging) error
 	isArchive bool
+	// resolve, unless nil, reads the start of the backup, and calls restore with the source that replaces this one.
+	resolve func(restore func(restoreSource) error) error
 }
 
 func (s *Store) openBackup(request api.RestoreRequest, input io.Reader) (restoreSource, error) {

@@ -33,8 +33,8 @@ func newPointSource(point machine.RestorePoint) restoreSource {
 	}
 }
 
-// newExtendedSource returns point with the later events of file, which has no merged order.
-func newExtendedSource(point machine.RestorePoint, file *backup.Reader) restoreSource {
+// newExtendedSource returns point with the later events of file, which has no merged order. The function readBlocks supplies those.
+func newExtendedSource(point machine.RestorePoint, file *backup.Reader, readBlocks func(backup.VisitFunc) error) restoreSource {
 	source := newPointSource(point)
 	addPoint := source.addEvents
 	if source.Uncommitted = file.Uncommitted; file.Manifest.OwnMark.Position > point.OwnMark.Position {
@@ -44,7 +44,7 @@ func newExtendedSource(point machine.RestorePoint, file *backup.Reader) restoreS
 		if err := addPoint(staging); err != nil {
 			return err
 		}
-		return staging.ContinueRestorePoint(point, file.Manifest, func(add func(int, []byte, eventlog.Header) error) error { return file.ReadBlocks(add) })
+		return staging.ContinueRestorePoint(point, file.Manifest, func(add func(int, []byte, eventlog.Header) error) error { return readBlocks(add) })
 	}
 	return source
 }
@@ -95,19 +95,32 @@ func (s *Store) preferArchive(file *backup.Reader) (restoreSource, error) {
 		source := newPointSource(point)
 		source.Uncommitted = file.Uncommitted
 		if err == nil && !file.IsFull && file.Manifest.MirrorCount() > 0 {
-			source, err = newExtendedSource(point, file), point.CheckForkArchives(file.Manifest)
+			source, err = newExtendedSource(point, file, file.ReadBlocks), point.CheckForkArchives(file.Manifest)
 		}
 		return source, cmp.Or(err, checkNoLaterPoint(points, point.Manifest))
 	case !file.IsFull && slices.ContainsFunc(points, addsToFile):
-		// The chain hashes of the file decide whether this choice is right.
-		point := machine.ChooseLatestHistory(points)
-		if point.OwnMark.Position >= file.Manifest.OwnMark.Position {
-			return restoreSource{}, machine.NewUnrelatedPointError()
-		}
-		source := newExtendedSource(point, file)
-		return source, cmp.Or(point.CheckForkArchives(file.Manifest), checkNoLaterPoint(points, source.Manifest))
+		return extendEarlierPoint(points, file)
 	}
 	return newFileSource(file), checkNoLaterPoint(points, file.Manifest)
+}
+
+// extendEarlierPoint returns one of points with the later events of file, whose chain hashes decide which. A rehearsal leaves a second history.
+func extendEarlierPoint(points []machine.RestorePoint, file *backup.Reader) (restoreSource, error) {
+	checkPoint := func(point machine.RestorePoint) error {
+		if point.OwnMark.Position >= file.Manifest.OwnMark.Position {
+			return machine.NewUnrelatedPointError()
+		}
+		return cmp.Or(point.CheckForkArchives(file.Manifest), checkNoLaterPoint(points, point.WithOwnEnd(file.Manifest)))
+	}
+	candidates := slices.DeleteFunc(slices.Clone(points), func(point machine.RestorePoint) bool { return checkPoint(point) != nil })
+	if len(candidates) == 0 {
+		return restoreSource{}, checkPoint(machine.ChooseLatestHistory(points))
+	}
+	source := newExtendedSource(machine.ChooseLatestHistory(candidates), file, file.ReadBlocks)
+	if len(candidates) > 1 && file.After == 0 {
+		source.resolve = func(restore func(restoreSource) error) error { return restoreContinuedPoint(candidates, file, restore) }
+	}
+	return source, nil
 }
 
 func checkNoLaterPoint(points []machine.RestorePoint, source machine.Manifest) error {

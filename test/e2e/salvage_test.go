@@ -92,3 +92,34 @@ func TestForkWithinTheDeletedPartOfAFilteredCopyIsReported(t *testing.T) {
 	local.appendEvents("hq", 1)
 	local.WaitForMirror("site-01", "hq")
 }
+
+func TestBackupOfTheOwnLogContinuesItsRestorePointAfterARehearsal(t *testing.T) {
+	t.Parallel()
+	for name, rehearsedCount := range map[string]int{"shorter rehearsal": 1, "longer rehearsal": 1200} {
+		t.Run(name, func(t *testing.T) {
+			local := startRetentionFleet(t, harness.Shape{Sites: 1, Nodes: 1, HQNodes: 1})
+			local.waitUntilArchived()
+			mirrored := listEventIDs(local.replay("hq-1", "site-01"))
+			local.Cut("site-01")
+			rehearsal := archiveFleet{restoreFleet: restoreFleet{t: t, Fleet: harness.Start(t, harness.Options{Shape: harness.Shape{HQNodes: 1}})}, url: local.url}
+			rehearsal.EditConfig(func(config *node.Config) { config.Archive.URL = local.url }, "hq-1")
+			rehearsal.replaceAllDisks("hq")
+			rehearsal.runRestore("hq", local.createBackup("hq"), "--yes", "--ignore-copies", "*")
+			rehearsal.appendEvents("hq", rehearsedCount)
+			rehearsal.waitUntilOwnLogIsArchived()
+			rehearsal.Stop("hq-1")
+
+			local.appendEvents("hq", 100)
+			local.waitUntilOwnLogIsArchived()
+			url := local.copyArchive()
+			local.appendEvents("hq", 2000)
+			expected, path := listEventIDs(local.replay("hq-1", "hq")), filepath.Join(t.TempDir(), "hq.backup")
+			local.requireSuccess("hq", "backup", "--stale", "--realm", "hq", path)
+			local.EditConfig(func(config *node.Config) { config.Archive.URL = url }, "hq-1")
+			local.replaceAllDisks("hq")
+			require.True(t, local.runRestore("hq", path, "--yes", "--ignore-copies", "site-01").UsesArchive)
+			require.True(t, slices.Equal(expected, listEventIDs(local.replay("hq-1", "hq"))[:len(expected)]))
+			require.Equal(t, mirrored, listEventIDs(local.replay("hq-1", "site-01"))[:len(mirrored)])
+		})
+	}
+}
