@@ -11,3 +11,7 @@ Found by an independent model tester. A source event was followed by 80 events o
 **Test.** `TestNewLeaderNeedsNoSourceEventThatWasExaminedLongAgo`. The test of repeated reads now expects none where it expected 120.
 
 **Cost.** While source events arrive, one event per 5 s or per 16 positions, and at most one per poll. Retention still does not consult the position.
+
+**A quiet realm.** A checkpoint examines at most 2,048 streams of a prefix, so with more, a replay from below the floor needs the uplink even if no source event is deleted.
+`max_age` can delete past the recorded position if fewer than 256 events follow it. The position is now also recorded within 10 minutes of any event.
+`TestNewLeaderOfAQuietRealmNeedsNoEventThatRetentionHasDeletedByAge` shows it with a store that refuses such a replay; it was not run on real processes.

@@ -316,3 +316,23 @@ func TestNewLeaderNeedsNoSourceEventThatWasExaminedLongAgo(t *testing.T) {
 		require.Equal(t, api.WantSatisfied, site.getWant(id).State)
 	})
 }
+
+// A checkpoint with over 2,048 streams of a prefix cannot show that no source event follows the recorded position.
+func TestNewLeaderOfAQuietRealmNeedsNoEventThatRetentionHasDeletedByAge(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		site.applyJobs(hourlyRollupJob)
+		site.startWorker("w", 1)
+		site.build("site/rollup/1")
+		site.appendReading("other", "{}")
+		deletedEnd := site.countEvents()
+		advanceTime(30 * time.Minute)
+		eventCount := site.countEvents()
+		advanceTime(30 * time.Minute)
+		require.Equal(t, eventCount, site.countEvents(), "an idle realm appends nothing")
+		site.settings.Store = deletingStore{site.store, deletedEnd}
+		site.restartNode()
+		id := site.createWant("site/rollup/1")
+		advanceTime(time.Minute)
+		require.Equal(t, api.WantSatisfied, site.getWant(id).State)
+	})
+}

@@ -24,6 +24,8 @@ const (
 	// The other two limits apply after a source event, which retention must not delete first. That takes a segment of 16 MiB.
 	maxUnrecordedSourcePositions = 16
 	maxUnrecordedAge             = 5 * time.Second
+	// maxUnrecordedOtherAge applies after any other event, which retention by age can delete before maxUnrecordedPositions follow.
+	maxUnrecordedOtherAge = 10 * time.Minute
 )
 
 var staleSearchKey = model.Key{Kind: model.KindStale, Name: "search"}
@@ -46,6 +48,8 @@ type staleSearch struct {
 	startPosition api.Position
 	// recordDeadline is the monotonic time by which positions are recorded. It is 0 unless a source event has been read since the last record.
 	recordDeadline time.Duration
+	// otherRecordDeadline is recordDeadline for the other events, apart from the last record itself.
+	otherRecordDeadline time.Duration
 	// hasUncommittedStep is true from the start of a step until its decision, if any, has committed.
 	hasUncommittedStep bool
 }
@@ -318,8 +322,12 @@ func (s *Scheduler) recordSourcePositions(batch *model.Batch) {
 		limit = maxUnrecordedSourcePositions
 	}
 	for prefix, recorded := range s.state.SourcePositions {
+		if s.search.positions[prefix] > recorded+1 {
+			s.search.otherRecordDeadline = cmp.Or(s.search.otherRecordDeadline, s.environment.Monotonic+maxUnrecordedOtherAge)
+			isDue = isDue || s.environment.Monotonic >= s.search.otherRecordDeadline
+		}
 		if isDue || s.search.positions[prefix] >= recorded+limit {
-			s.search.recordDeadline = 0
+			s.search.recordDeadline, s.search.otherRecordDeadline = 0, 0
 			batch.Add(model.ScanStream(s.state.Realm), api.AnyVersion, model.TypeSourcesScanned, model.SourcesScanned{Positions: s.search.positions})
 			return
 		}
