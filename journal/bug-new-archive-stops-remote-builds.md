@@ -22,8 +22,12 @@ The lost job catalog of a trusted realm also stops them, until it applies a job.
   It now bisects for the end of the lost events and continues there; an outage still stops it. A backfill of exports does not skip, because it would omit granted streams.
   Test: `TestExportPlannerSkipsThePrefixOfAMirrorOnlyIfItIsLost`.
 - An applied taint turned back to `pending`, and an open backfill never ended, because a lost first event counted as not delivered. The owner's last event now decides.
-  Without one, a taint that the realm has seen end is `unavailable`, and lists omit it. Test: `TestRequestInTheLostPrefixOfAMirrorIsNotShownAsUndelivered`.
-  Still open: a backfill whose events are all lost shows as `pending`, because its requester records no end.
+  Without one, a taint that the realm has seen end is `unavailable`. Test: `TestRequestInTheLostPrefixOfAMirrorIsNotShownAsUndelivered`.
+- A backfill whose events were all lost showed as `pending` for ever, because its requester records no end, and lists silently omitted such a taint.
+  The backfill is now `unavailable` once the owner's inbox shows the import of a later message, and can still be canceled. Lists show both without a state, and fail for any other lost item.
+  Tests: `TestBackfillWhoseEventsAreLostIsNotShownAsUndelivered` and `TestListHasATaintWhoseOutcomeIsLost`.
+  Still open: until the site imports a later request, no readable event tells a lost backfill from an undelivered one (`TestKnownIssueBackfillWhoseEventsAreLostIsNotPendingBeforeTheNextRequest`).
+  Deciding by its age and the contact was rejected: after a cut, a backfill can wait behind days of backlog on a link that is up.
 - One want of a filtered site for a partition in the lost events of headquarters blocked all later requests of that site: its grant started a backfill that could not end.
   The planner now grants no stream whose first event is lost, and the scheduler refuses that want. It learns this from the planner's memory, because its own read could stall on the archive.
   Test: `TestWantForAPartitionWithLostEventsIsRefusedAndDelaysNoOtherGrant`. A backfill that was granted before the loss was noticed still waits for the old objects.

@@ -76,10 +76,20 @@ func describeBackfill(q *query, realm, id string) (backfill api.Backfill, openSt
 		backfill.State, backfill.EndedAt, backfill.Message = api.BackfillFailed, last.Time, progress.Message
 	}
 	if backfill.State.IsTerminal() {
-		return backfill, "", err
+		return backfill, "", model.IgnoreLost(err)
 	}
 	backfill.PendingDelivery = backfill.State == api.BackfillPending || last.Type == model.TypeBackfillCancelRequested
 	return backfill, openStream, err
+}
+
+// describeListedBackfill shows a backfill whose events at its owner are lost without a state, so that it does not fail the list.
+func describeListedBackfill(q *query, realm, id string) (api.Backfill, string, error) {
+	backfill, openStream, err := describeBackfill(q, realm, id)
+	if !model.IsLost(err) || backfill.ID == "" {
+		return backfill, openStream, err
+	}
+	backfill.State, backfill.PendingDelivery, backfill.Message = "", false, describeLostState(err)
+	return backfill, openStream, nil
 }
 
 func (q *query) addBackfillProgress(backfill *api.Backfill) (ownerStream string, err error) {
@@ -116,8 +126,8 @@ func (o *Orchestrator) CancelBackfill(ctx context.Context, request api.CancelReq
 		return api.Backfill{}, err
 	}
 	q := o.newQuery(ctx)
-	backfill, _, err := describeBackfill(q, o.config.Realm, id)
-	if err != nil || backfill.State.IsTerminal() {
+	backfill, _, err := describeListedBackfill(q, o.config.Realm, id)
+	if err != nil || backfill.State != "" && backfill.State.IsTerminal() {
 		return backfill, err
 	}
 	var progress model.BackfillProgress
@@ -131,18 +141,18 @@ func (o *Orchestrator) CancelBackfill(ctx context.Context, request api.CancelReq
 	if err := q.cancelItem(func(batch *model.Batch) { batch.CancelBackfill(id, backfill.Partition, progress) }); err != nil {
 		return api.Backfill{}, err
 	}
-	return readBack(q, describeBackfill, id)
+	return readBack(q, describeListedBackfill, id)
 }
 
 // ListBackfills implements api.Builds.
 func (o *Orchestrator) ListBackfills(ctx context.Context, request api.BuildListRequest) (list api.BackfillList, err error) {
 	q := o.newQuery(ctx)
 	list.Backfills, list.Next, err = listing[api.Backfill]{
-		kind: model.KindBackfill, hasPartition: true, describe: describeBackfill,
+		kind: model.KindBackfill, hasPartition: true, describe: describeListedBackfill,
 		states: formatStates(api.StateActive, api.BackfillPending, api.BackfillRunning, api.BackfillSucceeded, api.BackfillFailed, api.BackfillCanceled),
 		scan:   q.scanByEventType(model.KindBackfill, model.TypeBackfillCreated),
 		readFields: func(backfill api.Backfill) listFields {
-			return listFields{state: string(backfill.State), isActive: !backfill.State.IsTerminal(), partition: backfill.Partition}
+			return listFields{state: string(backfill.State), isActive: backfill.State == "" || !backfill.State.IsTerminal(), partition: backfill.Partition}
 		},
 	}.readPage(q, request)
 	return list, err

@@ -120,7 +120,7 @@ func (l listing[T]) readPage(q *query, request api.BuildListRequest) (items []T,
 				// An item with an encoding error fails the response later.
 				encoded, _ := json.Marshal(item)
 				items, pageBytes = append(items, item), pageBytes+len(encoded)
-			} else if err != nil && !isAbsent(err) && !model.IsNotExported(err) && !model.IsDeleted(err) && !model.IsLost(err) {
+			} else if err != nil && !isAbsent(err) && !model.IsNotExported(err) && !model.IsDeleted(err) {
 				return nil, "", err
 			}
 		}

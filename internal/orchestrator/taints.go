@@ -85,7 +85,7 @@ func (q *query) readOwnerEnd(request model.Request) (stream string, last api.Eve
 }
 
 // readEndPastLostPrefix returns the last event of ownerStream, whose first one may be in the lost prefix of a mirror.
-// Without a later event, request counts as not delivered, unless it is a taint that the local realm has seen end.
+// Without a later event, request counts as not delivered, unless it is a taint that the local realm has seen end, or a backfill that its owner has imported.
 func (q *query) readEndPastLostPrefix(request model.Request, ownerStream string) (last api.Event, isDelivered bool, err error) {
 	var hasEnded bool
 	if request.Kind == model.KindTaint && request.Origin == q.config.Realm {
@@ -94,21 +94,35 @@ func (q *query) readEndPastLostPrefix(request model.Request, ownerStream string)
 		}
 	}
 	last, isDelivered, err = q.reader.ReadEvent(ownerStream, api.StreamEnd)
-	if !hasEnded {
+	isImported := hasEnded
+	if model.IsLost(err) && request.Kind == model.KindBackfill {
+		var inboxErr error
+		if isImported, inboxErr = q.reader.HasImported(request); inboxErr != nil {
+			return last, false, inboxErr
+		}
+	}
+	if !isImported {
 		err = model.IgnoreLost(err)
 	}
 	return last, isDelivered, err
+}
+
+// describeLostState returns the Message of a listed taint or backfill that has no state because of err, for which model.IsLost is true.
+func describeLostState(err error) string {
+	return model.FormatMessage("its state is unknown: %s", api.AsError(err, api.CodeUnavailable).Message)
 }
 
 func newTaintRequest(taint api.Taint) model.Request {
 	return model.Request{Kind: model.KindTaint, Origin: taint.Realm, ID: taint.ID, Partitions: taint.Partition, Time: taint.CreatedAt}
 }
 
-// describeListedTaint shows a taint whose ID conflicts at its owner as not delivered, so that it does not fail the list.
+// describeListedTaint shows a taint whose ID conflicts at its owner as not delivered, and one whose events there are lost without a state, so that neither fails the list.
 func describeListedTaint(q *query, realm, id string) (api.Taint, string, error) {
 	taint, openStream, err := describeTaint(q, realm, id)
 	if api.CodeOf(err) == api.CodeEventIDConflict {
 		err = nil
+	} else if model.IsLost(err) && taint.ID != "" {
+		taint.State, taint.PendingDelivery, taint.Message, err = "", false, describeLostState(err), nil
 	}
 	return taint, openStream, err
 }

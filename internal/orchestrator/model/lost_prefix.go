@@ -6,6 +6,7 @@ import (
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
+	"github.com/kolvana/realmlog/internal/orchestrator/partition"
 )
 
 // A mirror can lose its oldest events together with an archive. A stream without a later event is then unreadable, even if it never had one.
@@ -48,4 +49,26 @@ func NameLostInstanceStream(realm, name string) string {
 func (r Reader) FindLostInstanceReport(realm, name string) (api.Position, error) {
 	last, _, err := r.ReadEvent(NameLostInstanceStream(realm, name), api.StreamEnd)
 	return last.Position, IgnoreLost(err)
+}
+
+// maxSearchedImports bounds the events of an inbox that HasImported reads.
+const maxSearchedImports = 64
+
+// HasImported reports whether the readable end of its owner's inbox shows that it has imported a message of the origin that follows request.
+func (r Reader) HasImported(request Request) (bool, error) {
+	owner := partition.Realm(request.Partitions)
+	for version, count := api.StreamEnd, 0; version >= 0 && count < maxSearchedImports; count++ {
+		last, _, err := r.ReadEvent(InboxStream(owner), version)
+		if IsUnreadable(err) || IsDeleted(err) {
+			break
+		} else if err != nil {
+			return false, err
+		}
+		// Two requests can have the same commit time, for example after a step back of the clock.
+		if imported, _ := Decode[StreamImported](last); imported.Stream == KindOutbox.Stream(request.Origin, owner) {
+			return imported.Time.After(request.Time), nil
+		}
+		version = last.Version - 1
+	}
+	return false, nil
 }
