@@ -18,6 +18,8 @@ const (
 	// recheckInterval is how often a waiting read checks that this node can still
 	// answer, so that a subscription leaves a node that is cut off.
 	recheckInterval = 5 * time.Second
+	// maxUplinkPageDuration ends a client's page of deleted events of a stream, each of which can cost the download of a block.
+	maxUplinkPageDuration = 3 * time.Second
 	// A read with a lower limit, or fewer remaining events, is live work.
 	minBackgroundPageEvents = 500
 	minBackgroundBacklog    = 2 * api.MaxPageEvents
@@ -35,6 +37,11 @@ func (s *Store) ReadStream(ctx context.Context, request api.ReadStreamRequest) (
 		plan.watchKey, plan.interval = watchKey{name: request.Stream}, recheckInterval
 	}
 	err = s.runRead(ctx, plan, func(view *machine.View, _ bool) (isComplete bool, err error) {
+		if budget.ClientFrom(ctx) != nil && view.ReadsThroughUplink() {
+			pageContext, cancel := context.WithTimeout(ctx, maxUplinkPageDuration)
+			defer cancel()
+			view = view.WithStreamDeadline(pageContext.Done())
+		}
 		err = budget.ReadRepeatablePage(ctx, request.Limit, func(limit budget.PageLimit) (_ int, err error) {
 			limited := request
 			limited.Limit = limit.MaxItems

@@ -2,6 +2,7 @@ package indexedlog
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -149,7 +150,7 @@ func (l *Log) readRetainedVersions(deleted *checkpoint.Checkpoint, versions vers
 		versions.count -= len(next)
 		maxBytes -= countPayloadBytes(next)
 	}
-	if len(events) > 0 && event.IsDeleted(err) {
+	if len(events) > 0 && (event.IsDeleted(err) || errors.Is(err, errDeadlineReached)) {
 		return events, nil
 	}
 	return events, err

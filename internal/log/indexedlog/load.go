@@ -1,6 +1,7 @@
 package indexedlog
 
 import (
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -99,13 +100,29 @@ func countPayloadBytes(events []api.Event) (byteCount int) {
 
 // loadEvents returns the events at positions, up to the one at which their payloads reach maxBytes.
 func (l *Log) loadEvents(positions []api.Position, maxBytes, concurrency int) ([]api.Event, error) {
+	return l.loadEventsUntil(nil, positions, maxBytes, concurrency)
+}
+
+// errDeadlineReached accompanies the leading events of a load that has omitted the others.
+var errDeadlineReached = errors.New("the deadline for remote blocks has passed")
+
+// loadEventsUntil is loadEvents that requests no further remote block once deadline, which may be nil, is closed and it has the first event.
+func (l *Log) loadEventsUntil(deadline <-chan struct{}, positions []api.Position, maxBytes, concurrency int) ([]api.Event, error) {
 	if len(positions) == 0 {
 		return nil, nil
+	}
+	isOverdue := func(eventIndex int) bool {
+		select {
+		case <-deadline:
+			return eventIndex > 0 && !l.IsLocal(eventlog.Range{First: positions[eventIndex], Last: positions[eventIndex]})
+		default:
+			return false
+		}
 	}
 	events := make([]api.Event, len(positions))
 	var loadedBytes atomic.Int64
 	l.runTasks(positions, concurrency, func(start, end int) bool {
-		for start < end && loadedBytes.Load() < int64(maxBytes) {
+		for start < end && loadedBytes.Load() < int64(maxBytes) && !isOverdue(start) {
 			count, err := l.loadFromBlock(positions[start:end], events[start:end])
 			if err != nil {
 				return false
@@ -119,6 +136,10 @@ func (l *Log) loadEvents(positions []api.Position, maxBytes, concurrency int) ([
 	byteCount := 0
 	for eventIndex := range events {
 		if events[eventIndex].Position == 0 {
+			if isOverdue(eventIndex) {
+				clear(events[eventIndex:])
+				return events[:eventIndex], errDeadlineReached
+			}
 			if _, err := l.loadFromBlock(positions[eventIndex:], events[eventIndex:]); err != nil {
 				return nil, err
 			}

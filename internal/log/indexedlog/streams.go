@@ -88,12 +88,19 @@ func (l *Log) ReadStream(request api.ReadStreamRequest, limit api.Position) (api
 
 // ReadStreamWithin is ReadStream with maxBytes instead of api.MaxPageBytes.
 func (l *Log) ReadStreamWithin(request api.ReadStreamRequest, limit api.Position, maxBytes int) (api.StreamPage, error) {
+	return l.ReadStreamUntil(nil, request, limit, maxBytes)
+}
+
+// ReadStreamUntil is ReadStreamWithin. Once deadline, which may be nil, is closed, the page ends before the next event that needs a remote block.
+func (l *Log) ReadStreamUntil(deadline <-chan struct{}, request api.ReadStreamRequest, limit api.Position, maxBytes int) (api.StreamPage, error) {
 	return readWithCheckpoint(l, func(deleted *checkpoint.Checkpoint) (api.StreamPage, error) {
 		head, err := l.findHead(deleted, request.Stream, limit)
 		if err != nil {
 			return api.StreamPage{}, err
 		}
-		events, err := l.readRetainedVersions(deleted, selectVersions(request, head.Version), limit, max(1, maxBytes))
+		versions := selectVersions(request, head.Version)
+		versions.deadline = deadline
+		events, err := l.readRetainedVersions(deleted, versions, limit, max(1, maxBytes))
 		if err != nil {
 			return api.StreamPage{}, err
 		}
@@ -106,6 +113,8 @@ type versionRange struct {
 	stream      string
 	start, step api.Version
 	count       int
+	// deadline is that of ReadStreamUntil.
+	deadline <-chan struct{}
 }
 
 // selectVersions returns the versions of the page that request selects.
@@ -129,7 +138,7 @@ func (l *Log) readVersions(versions versionRange, limit api.Position, maxBytes i
 	if versions.step < 0 {
 		slices.Reverse(positions)
 	}
-	events, err := l.loadEvents(positions, maxBytes, l.readConcurrency)
+	events, err := l.loadEventsUntil(versions.deadline, positions, maxBytes, l.readConcurrency)
 	for eventIndex := range events {
 		version := versions.start + versions.step*api.Version(eventIndex)
 		if event := &events[eventIndex]; event.Stream != versions.stream || event.Version != version {

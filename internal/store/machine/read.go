@@ -128,6 +128,13 @@ func (v *View) ReadStreamWithin(request api.ReadStreamRequest, maxBytes int) (_ 
 	return page, err
 }
 
+// WithStreamDeadline returns a copy of v whose stream reads have the deadline of indexedlog.Log.ReadStreamUntil.
+func (v *View) WithStreamDeadline(deadline <-chan struct{}) *View {
+	limited := *v
+	limited.streamDeadline = deadline
+	return &limited
+}
+
 func (v *View) readStreamPage(request api.ReadStreamRequest, maxBytes int) (api.StreamPage, error) {
 	page := api.StreamPage{LastVersion: api.NoStream}
 	found, err := v.openStream(&request)
@@ -135,7 +142,7 @@ func (v *View) readStreamPage(request api.ReadStreamRequest, maxBytes int) (api.
 		return page, err
 	}
 	if found.readable > 0 {
-		page, err = found.log.ReadStreamWithin(request, found.readable, maxBytes)
+		page, err = found.log.ReadStreamUntil(v.streamDeadline, request, found.readable, maxBytes)
 	}
 	if err == nil {
 		err = v.assignStreamHistories(&found, &request, &page)

@@ -34,6 +34,8 @@ type View struct {
 	pinnedSource *source
 	// usesRemoteMirrors is set by WithRemoteMirrors.
 	usesRemoteMirrors bool
+	// streamDeadline is set by WithStreamDeadline.
+	streamDeadline <-chan struct{}
 }
 
 // Position returns the end of the own log.
