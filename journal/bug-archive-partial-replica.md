@@ -12,7 +12,7 @@
 | An earlier segment and its page | Retention stopped there for good, although the nodes had the events. | The page is derived from the previous one, and the segment is uploaded again. |
 
 The lead's main guess was wrong: headquarters never deleted a segment that the store lacked, because it reads each one back first.
-Choosing the last segment from a listing was rejected: it could be an uncommitted one, which a cleanup deletes.
+If no manifest has an intact catalog, [a listing finds the deleted prefix](bug-copied-back-segments-unused.md).
 
 **Tests.** `partial_copy_test.go`. `TestArchiveReplacesMissingPieces` in the simulation and `TestHeadquartersCompletesAReplicaThatHasOnlyTheManifestOfItsLatestEvents` on real processes failed before.
 

@@ -10,8 +10,11 @@
 
 | Form | Search |
 |---|---|
-| A copy from before a restore | The first upload searches the restore points of all histories, and names that segment in the entry. |
+| A copy from before a restore | The first upload lists the segments of all histories once, and names that segment in the entry. |
 | An unknown key | A read lists the other histories, because only `segments/` may have been copied back. It stores nothing, so an uncommitted segment does no harm. |
+
+The first version searched only through restore points. Another tester removed the last segment of a quiet log, to which every kept manifest led, and the whole deleted prefix counted as lost
+(`TestNewArchiveKeepsTheDeletedSegmentsOfACopyThatNoManifestLeadsTo`).
 
 A search at read time for both was rejected: with a large earlier history, each lost log would list it again and again.
 

@@ -16,6 +16,8 @@ record it ended the node, which NFS and thin volumes can cause. And a failed del
 
 - A failed sync of an event log, or of the directory when a WAL file is released. An event log does not keep its unsynced blocks, so only the replay of a boot can write them again
   (`TestKnownIssueENOSPCFromTheSyncOfAnEventLogEndsTheNode`).
+  Repeating the sync in the process was examined and not built. The blocks would have to be read back from the page cache, which NFS drops after that error, and five call sites can consume the error
+  while the writer runs. A mistake there would lose acknowledged events, whereas the exit loses none and the service manager restarts the node.
 - A boot writes the last WAL record again, because its sync may have failed. That needs space on a copy-on-write filesystem
   (`TestKnownIssueNodeDoesNotStartOnAFullCopyOnWriteFilesystem`).
 

@@ -192,7 +192,7 @@ func (u *logUpload) skipLostPrefix(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return u.startAfterLostCatalog(ctx, cmp.Or(key, u.source.Inherited.lastKey))
+		return u.startAfterLostCatalog(ctx, key)
 	case end == 0 && u.source.Inherited.End.Position == 0 && u.source.HasNoOtherSource:
 		return u.recoverUnrecordedPrefix(ctx)
 	}

@@ -140,3 +140,19 @@ func TestVerificationReplacesASegmentThatIsMissingWithItsPage(t *testing.T) {
 		require.Equal(t, expected, stored, key)
 	}
 }
+
+func TestNewArchiveKeepsTheDeletedSegmentsOfACopyThatNoManifestLeadsTo(t *testing.T) {
+	t.Parallel()
+	f := newSensorFixture(t, 2201)
+	writer := f.newWriter()
+	deleted := f.archiveAndRecord(writer, 1100).Catalog.End
+	lastKey := f.archiveAndRecord(writer, 2200).Catalog.lastKey
+	require.NoError(t, errors.Join(writer.Clean(t.Context()), writer.Clean(t.Context())))
+	require.Len(t, f.listKeys(manifestsDirectory), 1)
+	f.deleteSegmentAndPage(lastKey)
+
+	f.startNewArchive(f.store, deleted.Position, 2201)
+	f.requireRestorable(2201)
+	f.archiveAndClean(f.newWriter(), 2201)
+	f.requireRestorable(2201)
+}

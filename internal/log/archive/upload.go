@@ -31,6 +31,8 @@ type logUpload struct {
 	// checksTables is set once in each epoch.
 	checksTables bool
 	createdKeys  []string
+	// listDeletedSegments is the result of newDeletedSegmentLister.
+	listDeletedSegments func() (map[string][]string, error)
 }
 
 // segmentScan has the whole blocks that are known to follow the last segment.

@@ -256,9 +256,9 @@ func (w *Writer) uploadBatch(ctx context.Context, snapshot Snapshot) (isComplete
 			_ = w.deleteObjects(ctx, w.committed.epochs[0].formatPrefix(), "", func(string) bool { return true })
 		}
 	}()
-	uploads := make([]*logUpload, len(snapshot.Sources))
+	uploads, listDeletedSegments := make([]*logUpload, len(snapshot.Sources)), w.newDeletedSegmentLister(ctx, snapshot.Sources)
 	for index, source := range snapshot.Sources {
-		upload := &logUpload{Writer: w, source: source, age: snapshot.Age, log: FindLog(w.committed.logs, source.Name), scan: w.scans[source.Name]}
+		upload := &logUpload{Writer: w, source: source, age: snapshot.Age, log: FindLog(w.committed.logs, source.Name), scan: w.scans[source.Name], listDeletedSegments: listDeletedSegments}
 		if upload.scan == nil {
 			upload.scan, upload.checksTables = &segmentScan{last: upload.log.Catalog.End.Position}, true
 			w.scans[source.Name] = upload.scan
