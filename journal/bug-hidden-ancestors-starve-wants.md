@@ -9,4 +9,7 @@ While any job had late events, no want of that site ended.
 
 **Test.** `TestSharedHiddenAncestorsAreReadOncePerLineageCheck` counted 2,460 reads of 60 ancestors before the fix, and allows 240.
 
-**Not changed.** Each report still lists all ancestors. The tester measured 62 MB in the outbox for 1,000 such partitions.
+**Not changed.** Each report still lists all ancestors. The tester measured 62 MB in the outbox for 1,000 such partitions (`TestKnownIssueReportsListASharedHiddenAncestorOnce`).
+A report could refer to an earlier one instead, but a site of 2644ca7 would ignore the reference and lose its protection.
+The checkpoint of a mirror keeps every message and output (`TestKnownIssueRetentionFreesOldMessagesAndReplacedOutputsOfAFilteredCopy`). Its policy sees only the name of a stream, so it cannot tell
+an imported message from a pending one, or a replaced output from one that a cut-off site needs. No fix was attempted for either.

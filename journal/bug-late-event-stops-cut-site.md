@@ -15,3 +15,6 @@ A client's taint and a retired realm block both checks.
 
 **Cost.** What is built meanwhile is built again after the heal, also at headquarters if a site is cut off. Each taint makes the checks read those instances again, which matters for a job that reads its own previous partition.
 `want why` uses only the strict check, so it names the taint for a scheduled want that lacks only a worker.
+
+**Open.** If the cut starts while headquarters itself rebuilds the model, the site has the taint but no instance, and its consumers wait for the heal (`TestKnownIssueCutDuringTheRebuildOfAnInputAfterALateEventStopsNoSchedule`).
+Using the replaced instance was rejected without being built: the site has imported its invalidation already, so nothing would rebuild those consumers, and a delay would become a wrong answer.

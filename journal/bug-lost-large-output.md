@@ -11,6 +11,10 @@ the scheduler taints that instance, and the consumer's run uses no attempt. This
 
 **Not fixed.** The output still has one copy, the partition stays `built` until a run needs it, and a consumer in another realm causes no rebuild. `taint create` repairs those.
 
+**An attempt for another realm.** A prototype let the consumer's realm taint a remote input that its worker lacks, at most three times per want. That passed `TestKnownIssueLargeOutputThatAnotherRealmMissesIsRebuilt`.
+But realms usually share no directory. In virtual time, each want of such a consumer then rebuilt the input and its one local consumer three times and still failed: 32 runs at the owner after five wants, instead of 2.
+It was discarded. A safe fix needs the worker that wrote the file to check it on request, which is a new request for workers and realms.
+
 **Test.** `TestLostLargeOutputIsRebuilt`. The test of unshared directories stopped the producing worker and expected a failure; it now drains that worker.
 
 **Cost.** The other consumers of the lost instance are rebuilt too. A failed launch reads its large inputs a second time. Two optional fields in events.

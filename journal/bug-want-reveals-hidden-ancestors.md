@@ -23,6 +23,16 @@ So the same append creates and ends a local want `@cause:ID` with the whole outc
 
 **Cost.** One more failed want at headquarters for each such failure. A site's user needs headquarters for the error of a hidden job. Earlier outcomes keep their text.
 
+## The record of an exported partition
+
+Open (`TestKnownIssueRecordOfAnExportedPartitionNamesNoHiddenInput`). `PartitionBuilt` lists the direct inputs, and the record also has the discovered and omitted ones and the message of the run.
+
+A prototype replaced the hidden names at the export. The site then had no such name, but its copy had another chain hash than one from a sender without the change; two such senders gave the same hash.
+A range that is fetched again for a repair, or from another node or relay, would then differ from the copies of the site's other nodes. A flag in the selection would fix that for old ranges only: an earlier release ignores it. It was discarded.
+
+Digests in the record itself were rejected without being built. Workers write that record, and a scheduler of an earlier release would follow the digests in its lineage checks.
+Either cure needs a new format version, and the first also a gate for relays.
+
 ## Mixed fleets
 
 On real processes, six wants in cycles through hidden partitions of two and three realms all failed as cycles, with this release at headquarters and 8bd1efe, 1387679 or 2644ca7 at both sites, and the other way round.

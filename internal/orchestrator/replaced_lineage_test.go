@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 )
 
@@ -85,5 +86,19 @@ func TestScheduleOfAConnectedSiteAwaitsTheRebuildAfterALateEvent(t *testing.T) {
 		setLinkState(true)
 		advanceTime(20 * time.Second)
 		site.requireRunCount("site/forecast/0002", 1)
+	})
+}
+
+func TestKnownIssueCutDuringTheRebuildOfAnInputAfterALateEventStopsNoSchedule(t *testing.T) {
+	runWithScheduledRemoteConsumer(t, func(t *testing.T, hq, site *testRealm, setLinkState func(bool)) {
+		hq.applyJobs(newSourceJob("model", api.JobSource{StreamPrefix: "price/"}))
+		hq.setJobDuration(time.Minute)
+		advanceTime(time.Second)
+		hq.appendReading("price/late", "{}")
+		advanceTime(35 * time.Second)
+		require.Equal(t, api.PartitionBuilding, site.getPartition("hq/model").State)
+		setLinkState(false)
+		advanceTime(time.Minute)
+		knownissue.ExpectFailure(t, site.getPartition("site/forecast/0002").State == api.PartitionBuilt, "the mirror has the taint of the input, but not its next instance")
 	})
 }
