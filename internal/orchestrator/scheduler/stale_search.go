@@ -133,9 +133,16 @@ func (s *Scheduler) readSourceEvents() {
 			Realm: s.state.Realm, After: after, History: api.CurrentHistory,
 			Filter: filter, Limit: maxRoundSourceEvents, Stale: true,
 		})
+		hasOutdatedJobs := false
+		if err == nil {
+			hasOutdatedJobs, err = s.mayFollowJobChange(page.Events)
+		}
 		if err != nil {
 			s.skipPrefix(prefix, err)
 			continue
+		} else if hasOutdatedJobs {
+			search.cursors[prefix], search.unreadPrefixes = after, append(search.unreadPrefixes, prefix)
+			return
 		}
 		s.addSourceChecks(prefix, page.Events)
 		search.cursors[prefix] = page.Cursor
@@ -150,6 +157,15 @@ func (s *Scheduler) readSourceEvents() {
 			search.unreadPrefixes = append(search.unreadPrefixes, prefix)
 		}
 	}
+}
+
+// mayFollowJobChange reports whether one of events can follow a change of the jobs that the State does not include. A later round must read it again.
+func (s *Scheduler) mayFollowJobChange(events []api.Event) (bool, error) {
+	if len(events) == 0 || events[len(events)-1].Position <= s.state.Position {
+		return false, nil
+	}
+	catalog, _, err := s.environment.Reader.ReadEvent(model.CatalogStream(s.state.Realm), api.StreamEnd)
+	return catalog.Position > s.state.Position, err
 }
 
 // isUnmatchable reports whether the prefix of filter is longer than any stream. The store refuses such a filter.
