@@ -37,3 +37,6 @@ which is when saves commit late. No event is lost either way.
 A second attempt used no clock: `Close` repeated its last save once that had committed. A killed process cannot do that, so an overlapping one sees two saves and stops.
 It was built and dropped. It doubles the events of every short run, and stops a successor that starts just before its predecessor closes, which
 `TestCloseSavesTheCursorAndTheScanInOneEvent` forbids. Without clocks, that handover and the overlap are the same sequence of requests.
+
+Measuring the offset between the two nodes' clocks at the conflict was considered last and not built. A consumer cannot address one node through `api.Store`,
+and after a change of leader the other node is usually down.
