@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/log/history"
 	"github.com/kolvana/realmlog/internal/log/indexedlog"
 	"github.com/kolvana/realmlog/internal/log/placement"
@@ -69,4 +70,29 @@ func TestFullNodeReadsTheStreamsOfAMirrorAboveItsFloor(t *testing.T) {
 	list, err := view.ListStreams(request)
 	require.NoError(t, err)
 	require.Equal(t, expected, list)
+}
+
+func TestKnownIssueForkArchiveOfAFilteredCopyIsDeletedWithinTheBudget(t *testing.T) {
+	node := machinetest.Open(t, machine.Config{Realm: ownRealm, Resources: indexedlog.NewResources(indexedlog.ResourceOptions{SegmentBytes: 1})})
+	node.Commit()
+	node.Commit(machine.EncodeUpstreamArchived(node.ReadMark(1)))
+	origin := newFilteredOrigin(t, 2000)
+	node.Mirror(origin, 2000)
+	planner := machine.FloorPlanner{
+		MeasureLog: func(machine.Log) int64 { return 1 << 30 }, MeasureExcess: func() int64 { return 1 << 30 },
+		FindArchivedPrefix: func(string) history.Prefix {
+			return history.Prefix{History: readLineage(t, origin).HistoryID(), End: 600}
+		},
+	}
+	limits, err := planner.PlanFloors(node.View())
+	require.NoError(t, err)
+	require.EqualValues(t, 600, limits["site.0"])
+
+	node.Commit(machine.EncodeFork("site", 0, "conflict", readLineage(t, origin)))
+	command, _, err := node.View().PlanForkResolution("site", "")
+	require.NoError(t, err)
+	node.Commit(command)
+	limits, err = planner.PlanFloors(node.View())
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, limits["site.0"] > 0, "a site deletes nothing of a fork archive, although its origin has archived the shared prefix")
 }
