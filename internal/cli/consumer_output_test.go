@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
@@ -85,20 +87,25 @@ func TestConsumerAcknowledgesOnlyWhatItHasSyncedToAFile(t *testing.T) {
 }
 
 func TestConsumerStartsANewLineAfterAPartialOne(t *testing.T) {
-	appendOneEvent := func(content string) string {
-		path := filepath.Join(t.TempDir(), "events")
-		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-		require.NoError(t, err)
-		defer file.Close()
-		_, err = printOneEvent(t, file, func() {})
-		require.NoError(t, err)
-		written, err := os.ReadFile(path)
-		require.NoError(t, err)
-		return string(written)
-	}
-	line := appendOneEvent("")
-	require.NotEqual(t, "\n", line[:1])
-	require.Equal(t, "whole\n"+line, appendOneEvent("whole\n"))
-	require.Equal(t, "partial\n"+line, appendOneEvent("partial"))
+	synctest.Test(t, func(t *testing.T) {
+		// The parameter pending is the rest of another process's write.
+		appendOneEvent := func(content, pending string) string {
+			path := filepath.Join(t.TempDir(), "events")
+			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+			file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+			require.NoError(t, err)
+			defer file.Close()
+			time.AfterFunc(100*time.Millisecond, func() { _, _ = file.WriteString(pending) })
+			_, err = printOneEvent(t, file, func() {})
+			require.NoError(t, err)
+			written, err := os.ReadFile(path)
+			require.NoError(t, err)
+			return string(written)
+		}
+		line := appendOneEvent("", "")
+		require.NotEqual(t, "\n", line[:1])
+		require.Equal(t, "whole\n"+line, appendOneEvent("whole\n", ""))
+		require.Equal(t, "partial\n"+line, appendOneEvent("partial", ""))
+		require.Equal(t, "concurrent\n"+line, appendOneEvent("concur", "rent\n"))
+	})
 }

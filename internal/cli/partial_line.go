@@ -4,6 +4,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
+)
+
+// A file grows during one write, so a line counts as partial only if the size is constant in sizeCheckCount checks.
+const (
+	sizeCheckCount    = 100
+	sizeCheckInterval = 10 * time.Millisecond
 )
 
 // endPartialLine writes a line feed if output is a regular file that ends within a line, as after a failed write.
@@ -28,6 +35,14 @@ func hasPartialLine(file *os.File) bool {
 	}
 	defer readable.Close()
 	var last [1]byte
-	_, err = readable.ReadAt(last[:], info.Size()-1)
-	return err == nil && last[0] != '\n'
+	if _, err = readable.ReadAt(last[:], info.Size()-1); err != nil || last[0] == '\n' {
+		return false
+	}
+	for range sizeCheckCount {
+		time.Sleep(sizeCheckInterval)
+		if current, err := file.Stat(); err != nil || current.Size() != info.Size() {
+			return false
+		}
+	}
+	return true
 }
