@@ -53,5 +53,8 @@ Recording a grant as soon as a user has it was simpler, but an unrelated grant o
 
 `TestGroupPassesNoEventOfANewGrantThatOnlySomeOfItsUsersHave` in `test/security` and the three tests of `internal/consumergroup/added_grants_test.go` failed before.
 
-Cost: one record and one new assignment per added prefix. After the removal of such a grant, the group stops until a reset.
-Events that a member passes before the group has recorded the grant are not delivered, like those from before the grant. Earlier members ignore the record.
+A tester then showed that a running member without the grant kept reading while its reports were refused, and saved that progress once it had the grant.
+The record now starts a new epoch in every shard, which invalidates earlier progress and receipts, and a refused member stops its read. `TestRunningMemberSavesNoProgressPastTheEventsOfAGrantThatItGetsLate` failed before.
+
+Cost: one record and one new assignment per added prefix, which repeats the unsaved events of the other members. After the removal of such a grant, the group stops until a reset.
+Events that a member passes before the group has recorded the grant are not delivered, like those from before the grant. With `LoadTokens`, that extends to the member's next report, at most 1 s later. Earlier members ignore the record.

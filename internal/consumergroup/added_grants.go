@@ -72,6 +72,10 @@ func (g *group) recordGrant(next *state, stream string) {
 		}
 	}
 	next.setAddedGrants(append(slices.Clone(next.listAddedGrants()), addedGrant{narrowest, g.readClock().Time}))
+	// The current reads of other members may omit that prefix, so their progress must not be saved.
+	for index := range next.shards {
+		next.shards[index].Epoch = next.version + 1
+	}
 }
 
 // findPropagationEnd returns the local time until which a node may lack added.

@@ -118,3 +118,31 @@ func TestGrantIsRequiredOnlyOnceAPollHasDeliveredItsEvent(t *testing.T) {
 		require.NoError(t, poller.Renew(t.Context(), receipt))
 	})
 }
+
+func TestRunningMemberSavesNoProgressPastTheEventsOfAGrantThatItGetsLate(t *testing.T) {
+	// The first delay ends before the member has seen the record of the grant.
+	for _, delay := range []time.Duration{200 * time.Millisecond, 2 * time.Second} {
+		runWithShardKey(t, api.ShardByStream, func(t *testing.T, f *fixture) {
+			f.options.Types = []string{"Reading"}
+			first, second := f.newUser("first"), f.newUser("second")
+			members := []*testMember{f.startMemberAs(first), f.startMemberAs(second)}
+			appendEvents := func(siteIndex int) (ids []string) {
+				for streamIndex := range 20 {
+					ids = append(ids, f.appendEvent(f.sites[siteIndex], streamIndex))
+				}
+				return ids
+			}
+			// These events renew the lease of the second member.
+			appendEvents(0)
+			time.Sleep(2 * time.Second)
+			first.setGrants("site-0/", "site-1/")
+			appendEvents(1)
+			time.Sleep(delay)
+			expected := slices.Concat(appendEvents(1), appendEvents(0))
+			time.Sleep(time.Second)
+			second.setGrants("site-0/", "site-1/")
+			time.Sleep(settleTime)
+			require.Subset(t, listReceived(members...), expected, delay)
+		})
+	}
+}

@@ -41,6 +41,10 @@ func (m *Member) sendReport(ctx context.Context) error {
 	}
 	sent, markSaved := m.buildReport()
 	if err := m.group.submitReport(ctx, sent); err != nil {
+		// The read of a member that lacks an added grant would move the tokens in Page.Tokens past its events.
+		if m.group.checkAddedGrants(&m.group.state) != nil {
+			m.updateSession(func() { m.session.stop() })
+		}
 		return err
 	}
 	if sent.isDrained && !m.group.state.hasMember(m.id) {

@@ -104,7 +104,7 @@ type report struct {
 	// needsLease is true if the member has events in progress or to deliver.
 	needsLease bool
 	isLeaving  bool
-	// unrecordedStream, unless it is empty, is that of an unrecordedGrantError.
+	// unrecordedStream, unless it is empty, is that of an unrecordedGrantError. It applies only with isDrained.
 	unrecordedStream string
 }
 
@@ -124,7 +124,6 @@ func (g *group) submitReport(ctx context.Context, sent report) error {
 			return err
 		}
 		g.recordUser(next)
-		g.recordGrant(next, sent.unrecordedStream)
 		now, own, made := g.readClock(), next.members[sent.id], sent.progress
 		if (sent.isLeaving || now.Sub(own.RenewedAt).Abs() >= scanSaveInterval) && next.isScanWorthSaving(sent.id, made.scanned) {
 			made.token = made.scanned
@@ -135,6 +134,7 @@ func (g *group) submitReport(ctx context.Context, sent report) error {
 			return nil
 		}
 		if sent.isDrained {
+			g.recordGrant(next, sent.unrecordedStream)
 			next.releaseShards(sent.id)
 		}
 		if hasAdvanced || own.isSuspected() || sent.needsLease && now.Sub(own.RenewedAt).Abs() >= next.renewalInterval() {

@@ -47,7 +47,7 @@ type shard struct {
 	Owner string `json:"owner,omitzero"`
 	// Successor is the member to which Owner must release the shard.
 	Successor string `json:"successor,omitzero"`
-	// Epoch is the version of the record that last changed Owner or reset Token.
+	// Epoch is the version of the record that last changed Owner, reset Token or added a grant.
 	Epoch api.Version `json:"epoch"`
 	Token api.Token   `json:"token,omitzero"`
 }
@@ -116,10 +116,10 @@ func (s *state) listOrigins(indexes ...int) (origins []string) {
 	return origins
 }
 
-// continuesShards reports whether member id has the shards that it had in earlier, unchanged and under the same grants, and may keep them.
+// continuesShards reports whether member id has the shards that it had in earlier, unchanged, and may keep them.
 func (s *state) continuesShards(earlier *state, id string) bool {
 	indexes := s.listShards(id)
-	return s.hasMember(id) && len(s.listAddedGrants()) == len(earlier.listAddedGrants()) && slices.Equal(indexes, earlier.listShards(id)) && slices.Equal(s.listOrigins(indexes...), earlier.listOrigins(indexes...)) &&
+	return s.hasMember(id) && slices.Equal(indexes, earlier.listShards(id)) && slices.Equal(s.listOrigins(indexes...), earlier.listOrigins(indexes...)) &&
 		!slices.ContainsFunc(indexes, func(index int) bool {
 			return s.shards[index].Successor != "" || s.shards[index].Epoch > earlier.version
 		})
