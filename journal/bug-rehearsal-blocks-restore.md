@@ -11,4 +11,7 @@ The commit times were rejected as a criterion: after a real restore, the abandon
 
 **Test.** `TestBackupOfTheOwnLogContinuesItsRestorePointAfterARehearsal` on real processes fails without the fix.
 
+**The first version had a regression**, which another tester found. It dropped the matched point at its memory limit, also if only an abandoned history ended later.
+It now does so only for a later history (`TestLatestPointIsContinuedIfAnAbandonedOneEndsBeyondTheBufferLimit`).
+
 **Cost.** Up to 64 MiB of memory. If the rehearsal's own log passes the restore point of production by more than that, the file is refused as before; delete the rehearsal's directory then.

@@ -48,7 +48,7 @@ func restoreContinuedPoint(points []machine.RestorePoint, file *backup.Reader, r
 		})
 	})
 	defer stop()
-	point, buffered := findContinuedPoint(points, readNext)
+	point, buffered := findContinuedPoint(points, maxBufferedBackupBytes, readNext)
 	if len(buffered) == 0 {
 		return cmp.Or(readErr, machine.NewUnrelatedPointError())
 	}
@@ -69,7 +69,8 @@ func restoreContinuedPoint(points []machine.RestorePoint, file *backup.Reader, r
 
 // findContinuedPoint reads the blocks up to the end of each of points, which all end before the own log.
 // It returns the last point that they contain and the blocks from its end on, or no blocks.
-func findContinuedPoint(points []machine.RestorePoint, readNext func() (backupBlock, bool)) (continued machine.RestorePoint, buffered []backupBlock) {
+// Beyond maxBufferedBytes after that end, it reads on only for a point of a later history.
+func findContinuedPoint(points []machine.RestorePoint, maxBufferedBytes int, readNext func() (backupBlock, bool)) (continued machine.RestorePoint, buffered []backupBlock) {
 	points = slices.SortedFunc(slices.Values(points), func(a, b machine.RestorePoint) int { return cmp.Compare(a.OwnMark.Position, b.OwnMark.Position) })
 	for bufferedBytes := 0; len(points) > 0; {
 		block, found := readNext()
@@ -82,10 +83,15 @@ func findContinuedPoint(points []machine.RestorePoint, readNext func() (backupBl
 				continued, buffered, bufferedBytes, isNeeded = points[0], nil, 0, true
 			}
 		}
-		if bufferedBytes += len(block.raw); isNeeded && bufferedBytes <= maxBufferedBackupBytes {
-			block.raw = bytes.Clone(block.raw)
-			buffered = append(buffered, block)
-		} else {
+		if !isNeeded {
+			continue
+		}
+		block.raw = bytes.Clone(block.raw)
+		buffered = append(buffered, block)
+		if bufferedBytes += len(block.raw); bufferedBytes > maxBufferedBytes {
+			if machine.ChooseLatestHistory(append([]machine.RestorePoint{continued}, points...)).OwnMark == continued.OwnMark {
+				break
+			}
 			buffered = nil
 		}
 	}
