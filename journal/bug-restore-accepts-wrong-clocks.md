@@ -5,14 +5,19 @@ linked. Commit times stayed a year ahead for good; in 1970, timely partitions we
 
 **Cause.** The first checkpoint of a realm took its time from the system clocks. The realm clock then compared them with that time, and so confirmed them.
 
-**Fix.** A restored realm's first checkpoint has the last restored commit time, so the rules for a restart of all nodes apply. No format changes.
+**First fix.** A restored realm's first checkpoint got the last restored commit time, so that the rules for a restart of all nodes applied.
+We took its cost, old commit times after the restore of a backup of over 30 days, for rare. A second tester showed that a headquarters that
+only collects has such an old last event with a fresh backup: on correct clocks, 22 of 100 appends were dated 40 days back.
+
+**Fix.** The first checkpoint has the system time and a gap back to the last commit time, marked as a restore's. The clock then follows the system clocks,
+however long the gap, unless a linked realm contradicts them. The mark is an optional JSON field; without it a gap counts as a restart's.
 
 **Options left out.** A refusal in `restore` has no second clock to compare with when it reads a file. The commit time is not used if it is
 later than plausible system clocks: after a corrected error it stays in the future, and the realm would fire early ticks at each restore.
 Clocks that are behind are therefore still accepted, but a restart accepts them too, after `clock_step_delay`. Without links nobody can
 contradict the clocks, so waiting would gain nothing.
 
-**Test.** `TestRestoreOnWrongClocksKeepsThemOutOfCommitTimes`: all three cases fail without the fix. The tester's script passes in both modes.
+**Tests.** `TestRestoreOnWrongClocksKeepsThemOutOfCommitTimes`, whose three cases fail without a fix, and
+`TestRestoredClockFollowsTheSystemClocksUnlessALinkedRealmContradictsThem`. Both testers' scripts pass.
 
-**Cost.** A realm with links that is restored from a backup of over an hour ago waits for a link: appends for up to 10 s, schedules for up
-to 5 minutes. If the backup is over 30 days old, commit times continue from it for as long.
+**Cost.** A realm with links whose last restored event is over an hour old waits for a link: appends for up to 10 s, schedules for up to 5 minutes.

@@ -159,9 +159,10 @@ func (c *Core) checkInitialMembers(attempt *bootstrapAttempt) (pending []*peer, 
 }
 
 func (c *Core) newBootstrap(message wire.Request) *wire.Bootstrap {
+	initialTime, gap := c.chooseInitialTime(message.Manifest)
 	bootstrap := &wire.Bootstrap{RequestID: message.ID, Checkpoint: wire.Checkpoint{
 		Index: bootstrapCheckpointIndex, Term: bootstrapTerm, Membership: c.buildConfiguredMembership(),
-		TimeMicros: c.chooseInitialTime(message.Manifest).UnixMicro(), Manifest: message.Manifest,
+		TimeMicros: initialTime.UnixMicro(), TimeGap: gap, Manifest: message.Manifest,
 	}}
 	bootstrap.Checkpoint.Membership.Index, bootstrap.Checkpoint.Membership.Term = bootstrapCheckpointIndex, bootstrapTerm
 	bootstrap.Checkpoint.Membership.Format = c.findCommonFormat()

@@ -103,10 +103,10 @@ func (c *Core) awaitsLinkedClock() bool {
 	return c.clock.realm.AwaitsLinkedRealm()
 }
 
-// chooseInitialTime returns the first time in the log of a realm that starts from manifest, which is nil for an empty one.
-func (c *Core) chooseInitialTime(manifest []byte) time.Time {
+// chooseInitialTime returns the first time and gap in the log of a realm that starts from manifest, which is nil for an empty one.
+func (c *Core) chooseInitialTime(manifest []byte) (time.Time, realmclock.Gap) {
 	if manifest == nil || c.config.ReadManifestTime == nil {
-		return c.Now()
+		return c.Now(), realmclock.Gap{}
 	}
 	return realmclock.ChooseRestoredTime(c.config.ReadManifestTime(manifest), c.Now(), c.config.HasLinks)
 }

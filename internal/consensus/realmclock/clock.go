@@ -69,6 +69,8 @@ type Clock struct {
 	// lowerBound continues the last time in the log. It is used while isProvisional is set.
 	lowerBound    Offset
 	isProvisional bool
+	// isRestored means that lowerBound continues a restored commit time, which can be of any age.
+	isRestored bool
 	// linked is keyed by realm.
 	linked map[string]linkedSample
 	// reportsLinkedUntil is the monotonic time until which a peer needs the samples in linked.
@@ -111,19 +113,10 @@ func (c *Clock) Start(lastLogTime time.Time, gap Gap) {
 	c.lowerBound, c.acceptedSince = NewOffset(lastLogTime, c.monotonic), c.monotonic
 	c.accepted = c.lowerBound
 	gapMicros := Offset(gap.To - gap.From)
-	if gap.isRecent(lastLogTime.UnixMicro(), c.stepDelay) && c.isWithinOutage(maxPlausibleOutage-gapMicros.Sub(0)) {
-		c.lowerBound -= gapMicros
+	if gap.isRecent(lastLogTime.UnixMicro(), c.stepDelay) && (gap.IsRestore || c.isWithinOutage(maxPlausibleOutage-gapMicros.Sub(0))) {
+		c.lowerBound, c.isRestored = c.lowerBound-gapMicros, gap.IsRestore
 	}
 	c.Update(c.monotonic, c.median)
-}
-
-// ChooseRestoredTime returns the lastLogTime for the Start of a restored realm. With lastCommitTime the restore counts as a
-// restart of all nodes, so that linked realms can contradict systemTime. A later commit time may stem from a corrected error.
-func ChooseRestoredTime(lastCommitTime, systemTime time.Time, hasLinks bool) time.Time {
-	if lastCommitTime.Year() >= minPlausibleYear && (systemTime.Year() < minPlausibleYear || hasLinks && lastCommitTime.Before(systemTime)) {
-		return lastCommitTime
-	}
-	return systemTime
 }
 
 // Update advances the clock to the given monotonic time, at which the system clocks have the given median.
@@ -136,7 +129,7 @@ func (c *Clock) Update(monotonic time.Duration, median Offset) {
 	case !c.isRunning || !c.isProvisional && median.agreesWith(c.accepted) || c.isMedianConfirmed():
 		c.isProvisional = false
 		c.accept(median)
-	case c.isProvisional && c.isWithinOutage(maxPlausibleOutage) && c.countVotes() >= 0:
+	case c.isProvisional && c.isOutagePlausible() && c.countVotes() >= 0:
 		c.accept(median)
 	case c.isProvisional && !c.isSet(median):
 		// A reset of the system clocks says nothing against their earlier reading.
@@ -158,6 +151,10 @@ func (c *Clock) isSet(clock Offset) bool { return clock.Read(c.monotonic).Year()
 func (c *Clock) isWithinOutage(limit time.Duration) bool {
 	outage := c.median.Sub(c.lowerBound)
 	return -api.ClockTolerance <= outage && outage <= limit
+}
+
+func (c *Clock) isOutagePlausible() bool {
+	return c.isWithinOutage(maxPlausibleOutage) || c.isRestored && c.median > c.lowerBound
 }
 
 func (c *Clock) isMedianConfirmed() bool {
@@ -203,6 +200,7 @@ type Report struct {
 	Age    time.Duration `json:"age"`
 	// LowerBoundMicros is set for a provisional clock.
 	LowerBoundMicros *int64 `json:"lower_bound_us,omitempty"`
+	IsRestored       bool   `json:"restored,omitempty"`
 	// NeedsLinked is set while the clock awaits a confirmation. The receiver then fills Linked in its own reports.
 	NeedsLinked bool           `json:"needs_linked,omitempty"`
 	Linked      []LinkedReport `json:"linked,omitempty"`
@@ -228,7 +226,7 @@ func (c *Clock) BuildReport() *Report {
 		report.MedianMicros, report.MedianAge = c.median.Read(c.monotonic).UnixMicro(), c.monotonic-c.medianSince
 	}
 	if c.isProvisional {
-		report.LowerBoundMicros = new(c.lowerBound.Read(c.monotonic).UnixMicro())
+		report.LowerBoundMicros, report.IsRestored = new(c.lowerBound.Read(c.monotonic).UnixMicro()), c.isRestored
 	}
 	if c.monotonic >= c.reportsLinkedUntil {
 		return report
@@ -264,6 +262,6 @@ func (c *Clock) Adopt(report *Report, monotonic time.Duration) {
 		c.medianSince = min(c.medianSince, monotonic-report.MedianAge)
 	}
 	if c.isProvisional {
-		c.lowerBound = NewOffset(time.UnixMicro(*report.LowerBoundMicros), monotonic)
+		c.lowerBound, c.isRestored = NewOffset(time.UnixMicro(*report.LowerBoundMicros), monotonic), report.IsRestored
 	}
 }
