@@ -43,6 +43,9 @@ func TestRestoreKeepsEventIDsMirrorsAndCursors(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1201, incarnation.ParentPosition)
 	for _, node := range realm.nodes {
+		// Like shipping, the test writes to a mirror only after the node's install, which also writes there.
+		_, err := node.readStream(api.ReadStreamRequest{Stream: "hq/batch-0", Limit: 1})
+		require.NoError(t, err)
 		node.receiveMirror(site)
 		actual := node.replay(api.ReadEventsRequest{})
 		require.Equal(t, expected, actual[:len(actual)-1])
