@@ -16,5 +16,12 @@ A client's taint and a retired realm block both checks.
 **Cost.** What is built meanwhile is built again after the heal, also at headquarters if a site is cut off. Each taint makes the checks read those instances again, which matters for a job that reads its own previous partition.
 `want why` uses only the strict check, so it names the taint for a scheduled want that lacks only a worker.
 
+**Two regressions**, both found by an independent model tester within minutes.
+
+- A late event lifted the block of a client's taint. The check ended at the replaced instance and so missed a taint of its inputs, and a taint of a partition that was being rebuilt left no record.
+  The check now continues with the inputs of a replaced instance, and such a taint writes a record. Hidden lineage had both gaps before, and shares the fix (`TestLateEventHidesNoTaintOfAClientFromACutOffSite`).
+- A job that rejects a new rollup with an old model failed a client's want, which had succeeded after the heal before. The last failed attempt on outdated inputs now ends no want:
+  all wait for the other realm and then get new attempts (`TestRunWithOutdatedInputsFailsNoWant`). So such a partition can have twice `max_attempts` runs.
+
 **Open.** If the cut starts while headquarters itself rebuilds the model, the site has the taint but no instance, and its consumers wait for the heal (`TestKnownIssueCutDuringTheRebuildOfAnInputAfterALateEventStopsNoSchedule`).
 Using the replaced instance was rejected without being built: the site has imported its invalidation already, so nothing would rebuild those consumers, and a delay would become a wrong answer.

@@ -102,3 +102,71 @@ func TestKnownIssueCutDuringTheRebuildOfAnInputAfterALateEventStopsNoSchedule(t 
 		knownissue.ExpectFailure(t, site.getPartition("site/forecast/0002").State == api.PartitionBuilt, "the mirror has the taint of the input, but not its next instance")
 	})
 }
+
+func TestLateEventHidesNoTaintOfAClientFromACutOffSite(t *testing.T) {
+	for _, test := range []struct {
+		name, partition string
+		// delay is the time from the late event to the taint. The rollup is rebuilt from 30 s to 40 s, if it has a worker.
+		delay     time.Duration
+		hasWorker bool
+	}{
+		{"remote input", "hq/prices", 0, true},
+		{"local input during the run", "site/calibration", 35 * time.Second, true},
+		{"during the run", "site/rollup", 35 * time.Second, true},
+		{"before the run", "site/rollup", 35 * time.Second, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runWithScheduledRemoteConsumer(t, func(t *testing.T, hq, site *testRealm, setLinkState func(bool)) {
+				rollup := newSourceJob("rollup", api.JobSource{StreamPrefix: "sensor/"})
+				rollup.Inputs = []string{"@hq/prices", "calibration"}
+				hq.applyJobs(newJob("prices"))
+				site.applyJobs(rollup, newJob("calibration"))
+				call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup"})
+				advanceTime(time.Minute)
+				site.requireRunCount("site/forecast/0002", 1)
+				setLinkState(false)
+				site.setJobDuration(10 * time.Second)
+				if !test.hasWorker {
+					rollup.Labels = []string{"absent"}
+					site.applyJobs(rollup)
+				}
+				site.appendReading("sensor/late", "{}")
+				advanceTime(test.delay)
+				call(t, site.CreateTaint, api.CreateTaintRequest{Partition: test.partition})
+				advanceTime(2 * time.Minute)
+				site.requireRunCount("site/forecast/0003", 0)
+				site.requireRunCount("site/forecast/0004", 0)
+
+				site.startWorker("labeled", 1, "absent")
+				setLinkState(true)
+				advanceTime(2 * time.Minute)
+				require.Equal(t, hq.getPartition("hq/model").RunID, site.getPartition("site/forecast/0003").Inputs[0].RunID)
+			})
+		})
+	}
+}
+
+func TestRunWithOutdatedInputsFailsNoWant(t *testing.T) {
+	runWithScheduledRemoteConsumer(t, func(_ *testing.T, hq, site *testRealm, setLinkState func(bool)) {
+		outdatedRunID := hq.getPartition("hq/model").RunID
+		setLinkState(false)
+		site.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+			if len(run.Inputs) > 0 && run.Inputs[0].RunID == outdatedRunID {
+				return time.Second, model.NewRunFailure(model.ReasonExitStatus, "the model is outdated")
+			}
+			return time.Second, success
+		})
+		site.appendReading("sensor/late", "{}")
+		advanceTime(45 * time.Second)
+		ids := []string{site.createWant("site/forecast/0002"), site.createWant("site/plan/0002"), site.createWant("site/plan/unscheduled")}
+		advanceTime(2 * time.Minute)
+		site.restartNode()
+		advanceTime(time.Minute)
+		site.requireRunCount("site/forecast/0002", 3)
+		site.requireRunCount("site/forecast/unscheduled", 3)
+		setLinkState(true)
+		for _, id := range ids {
+			site.awaitWant(id, api.WantSatisfied)
+		}
+	})
+}

@@ -142,6 +142,11 @@ func (s *State) retryOrFail(target *Target, run *Run, outcome RunOutcome, endedA
 		s.delayRetry(target, endedAt, delay)
 		return
 	}
+	if run.HasOutdatedInputs {
+		// The job may reject that mix of inputs, so the wants get new attempts once the other realm has rebuilt its instance.
+		target.AwaitsCurrentInputs, target.FailedAttempts, target.Failures = true, 0, nil
+		return
+	}
 	message := FormatMessage("attempt %d, the last, failed in run %s: %s", run.Attempt, run.ID, outcome.Message)
 	failure := WantOutcome{State: api.WantFailed, RunID: run.ID, Message: message}
 	// A want must reflect the source events that precede it. One that follows the start of run therefore gets attempts of its own.

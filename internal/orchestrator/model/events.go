@@ -210,6 +210,8 @@ type RunScheduled struct {
 	WorkerUser string `json:"worker_user,omitempty"`
 	// CheckedPosition is that of the State whose taints a LineageCheck found not to reach the run. It is 0 if only a check with AcceptsReplaced did.
 	CheckedPosition api.Position `json:"checked_position,omitempty"`
+	// HasOutdatedInputs is true in that case.
+	HasOutdatedInputs bool `json:"has_outdated_inputs,omitempty"`
 }
 
 // RunOutcome ends a run.

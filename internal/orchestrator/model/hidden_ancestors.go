@@ -3,6 +3,7 @@ package model
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/kolvana/realmlog/api"
@@ -31,7 +32,7 @@ const taintMessagePrefix = "taint "
 // ancestorsPerRead is the count of reported ancestors whose decoding uses as much of a LineageCheck.Budget as one read.
 const ancestorsPerRead = 100
 
-// hiddenAncestorKey names a local instance from which hidden instances of consumerRealm were built.
+// hiddenAncestorKey names an instance from which instances of consumerRealm were built.
 type hiddenAncestorKey struct {
 	consumerRealm string
 	instance      api.Instance
@@ -104,55 +105,89 @@ func IsReplacementReason(reason string) bool {
 	return strings.HasPrefix(reason, staleReasonPrefix) || strings.HasPrefix(reason, lostReasonPrefix)
 }
 
-// findReplacement returns the record of the first taint of instance, if it has one and no taint since has declared its partition wrong.
-func (r Reader) findReplacement(instance api.Instance) (replacement PartitionHead, found bool, err error) {
+// findReplacement returns the record of the first taint of instance and its inputs, if it has one and no taint since has declared its partition wrong.
+func (r Reader) findReplacement(instance api.Instance) (replacement PartitionHead, inputs []api.Instance, found bool, err error) {
 	record, err := r.ReadPartition(instance.Partition)
 	for ; err == nil && record.Version != api.NoStream; record, err = r.ReadPartitionAt(instance.Partition, record.Version-1) {
 		switch {
 		case record.IsInstance(instance.RunID):
-			return replacement, found, nil
+			return replacement, record.Inputs, found, nil
 		case record.recordedState != api.PartitionTainted:
 		case isReplacementMessage(record.Message):
 			replacement, found = record, true
 		default:
-			return PartitionHead{}, false, nil
+			return PartitionHead{}, nil, false, nil
 		}
 	}
-	return PartitionHead{}, false, err
+	return PartitionHead{}, nil, false, err
 }
 
-// listHiddenAncestors returns the local instances from which hidden was built. It omits one that is merely replaced,
-// unless AwaitsReplacement is true for it: late events must not stop the builds of a realm that is cut off.
-func (c *LineageCheck) listHiddenAncestors(reader Reader, hidden api.Instance) (ancestors []api.Instance, _ error) {
+// FindPendingReplacement returns the last taint of the partition whose current record is head, if that is a replacement and no instance follows it.
+func (r Reader) FindPendingReplacement(name string, head PartitionHead) (_ PartitionRecord, found bool, err error) {
+	for record := head; err == nil && record.Version > max(0, head.Version-maxSearchedRecords); record, err = r.ReadPartitionAt(name, record.Version-1) {
+		if record.recordedState == api.PartitionBuilt || record.recordedState == api.PartitionTainted {
+			return record.PartitionRecord, record.recordedState == api.PartitionTainted && isReplacementMessage(record.Message), nil
+		}
+	}
+	return PartitionRecord{}, false, IgnoreLost(err)
+}
+
+// listHiddenAncestors returns the local instances from which hidden was built, after skipReplacedAncestors.
+func (c *LineageCheck) listHiddenAncestors(reader Reader, hidden api.Instance) ([]api.Instance, error) {
 	reported, err := reader.ReadHiddenAncestors(c.realm, hidden.RunID)
 	if err != nil {
 		return nil, err
 	}
 	c.Budget -= len(reported) / ancestorsPerRead
-	for _, instance := range reported {
-		if isBlocking, err := c.isBlockingAncestor(reader, partition.Realm(hidden.Partition), instance); err != nil {
-			return nil, err
-		} else if isBlocking {
-			ancestors = append(ancestors, instance)
-		}
-	}
-	return ancestors, nil
+	return c.skipReplacedAncestors(reader, partition.Realm(hidden.Partition), reported)
 }
 
-// isBlockingAncestor is false if instance is merely replaced, and AwaitsReplacement is false for its consumers in consumerRealm.
-func (c *LineageCheck) isBlockingAncestor(reader Reader, consumerRealm string, instance api.Instance) (bool, error) {
-	key := hiddenAncestorKey{consumerRealm: consumerRealm, instance: instance}
-	if isListed, found := c.listedAncestors[key]; found {
-		return isListed, nil
+// examinedAncestor says whether skipReplacedAncestors substitutes inputs for an instance.
+type examinedAncestor struct {
+	isSkipped bool
+	inputs    []api.Instance
+}
+
+// skipReplacedAncestors returns the ancestors of an instance of consumerRealm without those that are merely replaced, unless AwaitsReplacement
+// is true for them: late events must not stop the builds of a realm that is cut off. It adds their inputs, which a client's taint can reach.
+func (c *LineageCheck) skipReplacedAncestors(reader Reader, consumerRealm string, ancestors []api.Instance) (remaining []api.Instance, _ error) {
+	isVisited := make(map[api.Instance]bool)
+	for queue := slices.Clone(ancestors); len(queue) > 0; queue = queue[1:] {
+		if isVisited[queue[0]] {
+			continue
+		}
+		examined, err := c.examineAncestor(reader, hiddenAncestorKey{consumerRealm: consumerRealm, instance: queue[0]})
+		if err != nil {
+			return nil, err
+		}
+		if !examined.isSkipped {
+			remaining = append(remaining, queue[0])
+		}
+		isVisited[queue[0]], queue = true, append(queue, examined.inputs...)
+	}
+	return remaining, nil
+}
+
+func (c *LineageCheck) examineAncestor(reader Reader, key hiddenAncestorKey) (examinedAncestor, error) {
+	examined, found := c.listedAncestors[key]
+	if found {
+		return examined, nil
+	}
+	if c.Budget <= 0 {
+		return examined, ErrBudgetExhausted
 	}
 	c.Budget--
-	replacement, isReplaced, err := reader.findReplacement(instance)
+	replacement, inputs, isReplaced, err := reader.findReplacement(key.instance)
 	if err != nil && !IsUnreadable(err) {
-		return false, err
+		return examined, err
 	}
-	isAwaited := isReplaced && c.AwaitsReplacement != nil && c.AwaitsReplacement(consumerRealm, replacement.Time)
-	c.awaitsReplacement, c.listedAncestors[key] = c.awaitsReplacement || isAwaited, isAwaited || !isReplaced
-	return c.listedAncestors[key], nil
+	isAwaited := isReplaced && c.AwaitsReplacement != nil && c.AwaitsReplacement(key.consumerRealm, replacement.Time)
+	// An open taint has no record yet.
+	if isReplaced && !isAwaited && c.taints.findTaint(key.instance.Partition) == nil {
+		examined = examinedAncestor{isSkipped: true, inputs: inputs}
+	}
+	c.awaitsReplacement, c.listedAncestors[key] = c.awaitsReplacement || isAwaited, examined
+	return examined, nil
 }
 
 // IsTimeDependent reports whether a result of the check ends when AwaitsReplacement becomes false.

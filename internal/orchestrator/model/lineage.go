@@ -44,8 +44,8 @@ type LineageCheck struct {
 	earlyWants map[string]EarlyWant
 	// invalidatedRuns has, by realm, the results of readInvalidatedRuns.
 	invalidatedRuns map[string]map[string]bool
-	// listedAncestors says whether listHiddenAncestors returns an ancestor, which many hidden instances can share.
-	listedAncestors map[hiddenAncestorKey]bool
+	// listedAncestors has the results of examineAncestor, which many instances can share.
+	listedAncestors map[hiddenAncestorKey]examinedAncestor
 	// blockers has the results of findBlocker.
 	blockers map[api.Instance]string
 	// blockedRemoteInputs are the instances of other realms through which a built local instance is blocked.
@@ -84,7 +84,7 @@ func (s *State) NewLineageCheck() *LineageCheck {
 		}
 	}
 	return &LineageCheck{
-		importedIDs: importedIDs, listedAncestors: map[hiddenAncestorKey]bool{},
+		importedIDs: importedIDs, listedAncestors: map[hiddenAncestorKey]examinedAncestor{},
 		lastOutgoingIDs: lastOutgoingIDs, earlyWants: earlyWants, invalidatedRuns: map[string]map[string]bool{},
 		realm: s.Realm, lastTaintPosition: s.LastTaintPosition, isCascading: len(s.Taints) > 0, hasRemoteInputs: s.HasRemoteInputs,
 		taints: newOpenTaints(s), blockers: map[api.Instance]string{}, searches: map[api.Instance]*lineageSearch{},
@@ -215,6 +215,9 @@ func (c *LineageCheck) checkInstance(reader Reader, instance, consumer api.Insta
 			return blocker, nil, err
 		}
 		inputs, err = c.listUncheckedInputs(reader, instance.Partition, record)
+		if err == nil && !isLocal && c.AcceptsReplaced != nil && c.AcceptsReplaced(owner) {
+			inputs, err = c.skipReplacedAncestors(reader, owner, inputs)
+		}
 		return "", inputs, err
 	case !isLocal && record.recordedState != api.PartitionTainted:
 		// The local mirror of owner does not have the run of instance yet.
@@ -224,11 +227,6 @@ func (c *LineageCheck) checkInstance(reader Reader, instance, consumer api.Insta
 	case isLocal && consumerRealm == c.realm && !c.isCascading:
 		// Without an open taint, a local consumer of a tainted instance remains only after an admin has abandoned that taint.
 		return "", nil, nil
-	}
-	if c.AcceptsReplaced != nil && consumerRealm != c.realm && consumer != instance && c.AcceptsReplaced(consumerRealm) {
-		if isBlocking, err := c.isBlockingAncestor(reader, consumerRealm, instance); !isBlocking || err != nil {
-			return "", nil, err
-		}
 	}
 	return FormatMessage("it waits until realm %s has tainted %s, whose input %s is invalid", consumerRealm, consumer.Partition, instance.Partition), nil, nil
 }

@@ -157,6 +157,8 @@ type Target struct {
 	LostOutputRunCount int            `json:",omitempty"`
 	// HasTaintedRun is true once a taint has canceled one of its runs.
 	HasTaintedRun bool `json:",omitempty"`
+	// AwaitsCurrentInputs is true once its last attempt has failed with RunScheduled.HasOutdatedInputs.
+	AwaitsCurrentInputs bool `json:",omitempty"`
 	// LastRunEnd is the position at which its last run ended.
 	LastRunEnd api.Position
 }

@@ -56,7 +56,8 @@ func (s *Scheduler) checkLineage(name string, resolution model.Resolution) (isBl
 // acceptsOutdatedLineage reports whether a partition that checkLineage has blocked can serve its wants without model.Want.NeedsCurrentInstance.
 // That is so if its ancestors are merely replaced, as after a late event. It is rebuilt once the other realm has applied that.
 func (s *Scheduler) acceptsOutdatedLineage(name string, resolution model.Resolution) (bool, error) {
-	if !slices.ContainsFunc(s.state.Targets[name].Wants, func(want *model.Want) bool { return !want.NeedsCurrentInstance() }) {
+	target := s.state.Targets[name]
+	if target.AwaitsCurrentInputs || !slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return !want.NeedsCurrentInstance() }) {
 		return false, nil
 	}
 	isBlocked, _, err := s.runLineageCheck(s.barrier.relaxedCheck, name, resolution)

@@ -53,7 +53,10 @@ func (t *taintStep) buildBatch() error {
 		err = t.visitConsumers(t.taint.Frontier[t.progress.VisitedCount])
 	}
 	for ; err == nil && t.progress.NextIndex < roots.Len() && !t.isFull(); t.progress.NextIndex++ {
-		err = t.visitRoot(roots.At(t.progress.NextIndex))
+		root, instanceCount := roots.At(t.progress.NextIndex), len(t.progress.Instances)
+		if err = t.visitRoot(root); err == nil && len(t.progress.Instances) == instanceCount && t.taint.IsFromClient() {
+			err = t.overrideReplacement(root)
+		}
 	}
 	stream := model.KindTaint.Stream(t.state.Realm, t.taint.ID)
 	t.batch.Add(stream, api.StreamExists, model.TypeTaintAdvanced, t.progress)
@@ -121,6 +124,25 @@ func (t *taintStep) visitRoot(name string) error {
 	return t.taintInstance(api.Instance{Partition: name})
 }
 
+// overrideReplacement records a client's taint of a root that is being rebuilt after a replacement. Without
+// that record, a model.LineageCheck would take its last instance for outdated instead of wrong.
+func (t *taintStep) overrideReplacement(name string) error {
+	head, err := t.reader.ReadPartition(name)
+	if err != nil || head.IsSealed {
+		return err
+	}
+	replaced, found, err := t.reader.FindPendingReplacement(name, head)
+	if found {
+		t.batch.Add(model.PartitionStream(name), head.Version, model.TypePartitionTainted, model.PartitionRecord{RunID: replaced.RunID, Job: replaced.Job, Message: t.formatMessage()})
+	}
+	return err
+}
+
+// formatMessage returns the Message of the taint's PartitionTainted events.
+func (t *taintStep) formatMessage() string {
+	return model.FormatTaintMessage(t.taint.ID, cmp.Or(t.formatReason(), "no reason given"))
+}
+
 func (t *taintStep) visitConsumers(instance api.Instance) error {
 	t.readCount++
 	isComplete := true
@@ -142,7 +164,7 @@ func (t *taintStep) visitConsumers(instance api.Instance) error {
 func (t *taintStep) taintInstance(instance api.Instance) error {
 	t.readCount++
 	stream := model.PartitionStream(instance.Partition)
-	message := model.FormatTaintMessage(t.taint.ID, cmp.Or(t.formatReason(), "no reason given"))
+	message := t.formatMessage()
 	head, err := t.reader.ReadPartition(instance.Partition)
 	isHandled := !head.IsInstance(head.RunID) && (head.Message == message || t.isRebuilding(instance.Partition, head))
 	// A consumer whose tick is not due stays tainted when its input is rebuilt.

@@ -273,7 +273,7 @@ func (s *Scheduler) scheduleRun(name string, ready *candidate, worker *model.Wor
 		HeartbeatInterval: api.Duration(s.config.HeartbeatInterval), LeaseTimeout: api.Duration(s.config.LeaseTimeout),
 	}
 	if ready.isOutdated {
-		run.CheckedPosition = 0 // The check for a client's want must continue through the inputs of this run.
+		run.HasOutdatedInputs, run.CheckedPosition = true, 0 // The check for a client's want must continue through the inputs of this run.
 	}
 	for _, want := range target.Wants[:min(len(target.Wants), maxRecordedWantIDs)] {
 		run.WantIDs = append(run.WantIDs, want.ID)
