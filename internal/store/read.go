@@ -3,7 +3,9 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -206,7 +208,7 @@ func (s *Store) convertError(ctx context.Context, err error) error {
 	if err == nil {
 		return nil
 	}
-	if machine.IsBlocked(err) || ctx.Err() != nil || s.lifetime.Err() != nil {
+	if machine.IsBlocked(err) || errors.Is(err, syscall.EIO) || ctx.Err() != nil || s.lifetime.Err() != nil {
 		return api.AsError(err, api.CodeUnavailable)
 	}
 	return api.AsError(err, api.CodeInternal)

@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"bytes"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -207,4 +208,12 @@ func TestFailedSyncThatNobodyHandlesEndsTheNode(t *testing.T) {
 	require.ErrorIs(t, node.shutDown(), syscall.EIO)
 	node.disk.SetHook(nil)
 	node.start()
+}
+
+func TestReadErrorOfAFailedFilesystemIsUnavailable(t *testing.T) {
+	t.Parallel()
+	node := startRealm(t, nil).nodes[0]
+	for errno, expected := range map[syscall.Errno]api.Code{syscall.EIO: api.CodeUnavailable, syscall.EINVAL: api.CodeInternal} {
+		require.Equal(t, expected, api.CodeOf(node.convertError(t.Context(), &fs.PathError{Op: "open", Path: "segment", Err: errno})))
+	}
 }
