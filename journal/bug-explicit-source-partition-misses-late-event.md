@@ -12,3 +12,6 @@ If the schedule has constants, such as `%H:{00,15,30,45}`, the nearest earlier s
 **Test.** `TestSourceWithItsOwnPartitionSelectsThePeriodOfAnEventBetweenTwoTicks`.
 
 **Cost.** As without the key, an event outside the scheduled hours now rebuilds the last scheduled partition before it. Events from before the upgrade are not examined again.
+
+**A regression.** The first version expanded the schedule's range for each event. An independent model tester showed that 2,880 events with 960 partitions per tick stopped the scheduler for 20 s.
+The scheduled values of the constant unit are now computed once per source (`TestSourceWithItsOwnPartitionDoesNotExpandTheScheduleForEachEvent`).

@@ -34,3 +34,16 @@ func TestSourceWithItsOwnPartitionSelectsThePeriodOfAnEventBetweenTwoTicks(t *te
 		require.Equal(t, test.expected, names, test.schedule)
 	}
 }
+
+func TestSourceWithItsOwnPartitionDoesNotExpandTheScheduleForEachEvent(t *testing.T) {
+	spec, err := compileJSON(t, `"partition": "rollup/{house}/{hour}", "schedule": {"cron": "@daily", "partition": "rollup/{01..40}/%Y-%m-%dT{00..23}"},
+		"sources": [{"stream_prefix": "meter/{house}/", "time_field": "at", "partition": "rollup/{house}/%Y-%m-%dT%H"}]`)
+	require.NoError(t, err)
+	eventTime := time.Date(2025, 6, 2, 9, 22, 0, 0, time.UTC)
+	allocationCount := testing.AllocsPerRun(10, func() {
+		eventTime = eventTime.Add(25 * time.Hour)
+		_, err = spec.Sources[0].ExpandPartitions("site", map[string]string{"house": "07"}, eventTime)
+	})
+	require.NoError(t, err)
+	require.Less(t, allocationCount, 960.0, "the schedule has 960 partitions per tick")
+}

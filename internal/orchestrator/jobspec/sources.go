@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kolvana/realmlog/api"
@@ -48,6 +49,8 @@ type Source struct {
 	scheduledJob *Spec
 	// periodJob is set if pathTemplate is explicit, and the job has a schedule.
 	periodJob *Spec
+	// getScheduledUnits is set with periodJob, and caches the result of listScheduledUnits.
+	getScheduledUnits func() (unitStep, map[string]bool)
 	// timeVariable is set if the schedule has constants for its unit, as in "%Y-%m-%dT{06..18}". timeTemplate is its format.
 	timeVariable, timeTemplate string
 	// constantUnits are those of the path of scheduledJob.
@@ -99,7 +102,7 @@ func (s *Source) compilePathTemplate(spec *Spec) error {
 	case s.Partition != "":
 		s.pathTemplate = s.Partition
 		if spec.Ticks != nil {
-			s.periodJob = spec
+			s.periodJob, s.getScheduledUnits = spec, sync.OnceValues(s.listScheduledUnits)
 		}
 	case len(unbound) == 0:
 		s.pathTemplate = spec.Partition
@@ -211,7 +214,7 @@ func (s *Source) ExpandPartitions(realm string, values map[string]string, eventT
 			return nil, err
 		}
 		if s.periodJob != nil {
-			paths = s.listExplicitPaths(template, values, eventTime)
+			paths = s.listExplicitPaths(template, eventTime)
 		} else {
 			paths = append(paths, s.formatTemplate(template, eventTime))
 		}
