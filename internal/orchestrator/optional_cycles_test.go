@@ -67,3 +67,36 @@ func TestCycleOfTwoOptionalInputsEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestCyclesThroughSeveralOptionalInputsOfOnePartitionEnd(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, _ *atomic.Bool) {
+		hq.applyJobs(newJobWithOptionalInput("forecast", "@site/plan/{1..3}"), newJob("score", "forecast"))
+		site.applyJobs(newJob("plan/{n}", "@hq/score"))
+		advanceTime(time.Second)
+		hq.createWant("hq/forecast")
+		advanceTime(5 * time.Minute)
+		requireNoFurtherRuns(t, hq, site)
+	})
+}
+
+func TestArrivalOfRebuiltOptionalInputsWithManyAncestorsRebuildsAllReports(t *testing.T) {
+	runWithHeadquarters(t, func(t *testing.T, hq, site *testRealm, isLinkUp *atomic.Bool) {
+		const reportCount = 40
+		hq.applyJobs(newJobWithOptionalInput("report/{n}", "@site/forecast/{n}"))
+		site.applyJobs(newJob("rollup/{n}"), newJob("forecast/{n}", "rollup/{1..130}"))
+		hq.setJobDuration(0)
+		site.setJobDuration(0)
+		isLinkUp.Store(false)
+		for realm, pattern := range map[*testRealm]string{hq: "hq/report/{1..%d}", site: "site/forecast/{1..%d}"} {
+			id := call(t, realm.CreateBackfill, api.CreateBackfillRequest{Partition: fmt.Sprintf(pattern, reportCount)}).ID
+			require.Equal(t, api.BackfillSucceeded, call(t, realm.GetBackfill, api.GetRequest{ID: id, Wait: true}).State)
+		}
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup/1"})
+		site.requireIdle()
+		isLinkUp.Store(true)
+		advanceTime(5 * time.Second)
+		for index := 1; index <= reportCount; index++ {
+			require.Len(t, hq.getPartition(fmt.Sprint("hq/report/", index)).Inputs, 1, index)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/format"
@@ -13,8 +14,8 @@ import (
 const (
 	// maxPollWatchReads bounds the partitions that one poll reads, apart from those of its last watch.
 	maxPollWatchReads = 128
-	// firstBuiltVersion is the version of a partition's stream after a successful first run.
-	firstBuiltVersion = 1
+	// arrivalReasonPrefix precedes the input in the reason of a partition that is stale because of its arrival.
+	arrivalReasonPrefix = "the optional input "
 	// maxCyclicInputs bounds the cached results of isBuiltFromConsumer.
 	maxCyclicInputs = 16_384
 )
@@ -70,7 +71,7 @@ func (s *Scheduler) checkInputWatch(batch *model.Batch, name string, watch *mode
 			return err
 		}
 		if !isBlocked && watch.RunID != "" && len(built) == 0 {
-			if isBlocked, err = s.isBuiltFromConsumer(input, head, name); err != nil {
+			if isBlocked, err = s.isBuiltFromConsumer(input, head, name, watch); err != nil {
 				return err
 			}
 		}
@@ -83,18 +84,21 @@ func (s *Scheduler) checkInputWatch(batch *model.Batch, name string, watch *mode
 	case watch.RunID == "":
 		batch.CreateWant(model.GeneratedIDPrefix+"rebuild:"+s.generateID(), model.WantCreated{Partition: name, Source: model.SourceResume})
 	default:
-		reason := model.FormatMessage("the optional input %s has arrived after the start of run %s", built[0], watch.RunID)
+		reason := model.FormatMessage(arrivalReasonPrefix+"%s has arrived after the start of run %s", built[0], watch.RunID)
 		return s.markStale(batch, name, model.PartitionStale{RunID: watch.RunID, Reason: reason, Immediate: len(built) == len(watch.Inputs)})
 	}
 	return nil
 }
 
 // isBuiltFromConsumer reports whether the lineage of the optional input with head has read or omitted the partition consumer.
-// A rebuild of consumer would then replace the input and omit it again, without end. A cycle rebuilds the input, so its first run is not searched.
-func (s *Scheduler) isBuiltFromConsumer(input string, head model.PartitionHead, consumer string) (isCyclic bool, _ error) {
+// A rebuild of consumer would then replace the input and omit it again, without end. It searches only once such a rebuild has occurred.
+func (s *Scheduler) isBuiltFromConsumer(input string, head model.PartitionHead, consumer string, watch *model.InputWatch) (isCyclic bool, _ error) {
 	key := cyclicInput{consumer, head.RunID}
-	if head.Version <= firstBuiltVersion || s.cyclicInputs[key] {
-		return s.cyclicInputs[key], nil
+	if s.cyclicInputs[key] {
+		return true, nil
+	}
+	if isOmittedAgain, err := s.hasOmittedArrival(consumer, watch); !isOmittedAgain {
+		return false, err
 	}
 	err := s.visitLineage([]string{input}, func(_ string, ancestor model.PartitionHead) error {
 		s.watchReadCount++
@@ -110,6 +114,18 @@ func (s *Scheduler) isBuiltFromConsumer(input string, head model.PartitionHead, 
 		slog.Warn("dependency cycle: an optional input stays omitted because it is built from its consumer", "partition", consumer, "input", input)
 	}
 	return isCyclic, err
+}
+
+// hasOmittedArrival reports whether the run of watch has omitted the input whose arrival last made the partition name stale.
+func (s *Scheduler) hasOmittedArrival(name string, watch *model.InputWatch) (bool, error) {
+	last, _, err := s.environment.Reader.ReadEvent(model.StaleStream(name), api.StreamEnd)
+	if err != nil {
+		return false, model.IgnoreLost(model.IgnoreDeleted(err))
+	}
+	stale, _ := model.Decode[model.PartitionStale](last) // A missing or malformed event has no reason.
+	rest, isArrival := strings.CutPrefix(stale.Reason, arrivalReasonPrefix)
+	input, _, _ := strings.Cut(rest, " ")
+	return isArrival && slices.Contains(watch.Inputs, input), nil
 }
 
 // listWatchedInputs returns the inputs of watch, or those that it stands for after awaitOmittedInputs.
