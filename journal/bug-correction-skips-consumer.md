@@ -17,3 +17,7 @@ A partition that was never built and has only reported inputs is not rebuilt: a 
 
 **Cost.** A run that reports missing inputs appends one event per input, as a success does. That needs the new worker.
 By reading, a consumer whose last attempt ends by a lost worker is still not recorded.
+
+**A regression.** The first version kept every want open while it dropped the failed input. An independent model tester showed that continuous late events then had the effect that was rejected above.
+The failure now ends the wants from before the taint, and only the later ones get the next run (`TestWantFailsByADiscoveredInputWhileLateEventsKeepRebuildingItsConsumer`).
+While late events continue, each such rebuild uses the attempts of that input again.

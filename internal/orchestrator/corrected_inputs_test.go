@@ -113,3 +113,25 @@ func TestTaintBuildsNoConsumerWhoseFirstWantWasCanceledAfterItReportedAnInput(t 
 		site.requireRunCount("site/report", 1)
 	})
 }
+
+func TestWantFailsByADiscoveredInputWhileLateEventsKeepRebuildingItsConsumer(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		rollup := hourlyRollupJob
+		rollup.RebuildDelay = api.Duration(time.Second)
+		site.applyJobs(rollup, newJob("part/{name}"), newJob("report", "rollup/1"))
+		site.startWorker("w", 3)
+		site.build("site/report")
+		site.setDiscoveredInput("site/part/wrong", 20*time.Second)
+		site.appendReading("sensor/1/a", "{}")
+		advanceTime(10 * time.Second)
+		id := site.createWant("site/report")
+		for range 30 {
+			site.appendReading("sensor/1/a", "{}")
+			advanceTime(10 * time.Second)
+		}
+		require.Equal(t, api.WantFailed, site.getWant(id).State)
+		require.LessOrEqual(t, len(call(t, site.ListWants, api.BuildListRequest{State: api.StateActive, Source: model.SourceTaint}).Wants), 2)
+		advanceTime(5 * time.Minute)
+		site.requireIdle()
+	})
+}

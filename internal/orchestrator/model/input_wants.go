@@ -27,18 +27,23 @@ func (s *State) FindInputFailure(target *Target, input string) (failure InputFai
 	return failure, found && target != nil && len(target.Wants) > 0 && max(target.Wants[0].Position, target.LastRunEnd) < failure.Position
 }
 
-// ListDiscoveredInputs returns the inputs of target that its job does not declare. Until its first run has ended, and from a taint
-// until the next run has, the job may no longer need them. One that has failed is then omitted, for the job to report it again.
+// ListDiscoveredInputs returns the inputs of target that its job does not declare. Until its first run has ended, and while its oldest
+// want is that of a taint since the last run, the job may no longer need them. One that has failed is then omitted, for the job to report it again.
 func (s *State) ListDiscoveredInputs(target *Target) []string {
 	return slices.DeleteFunc(slices.Clone(target.DiscoveredInputs), func(input string) bool {
 		_, hasFailed := s.FindInputFailure(target, input)
-		return hasFailed && (target.LastRunEnd == 0 || target.HasNewRebuildWant())
+		return hasFailed && (target.LastRunEnd == 0 || target.FindNewRebuildWant() == target.Wants[0])
 	})
 }
 
-// HasNewRebuildWant reports whether a taint has requested the partition since its last run ended.
-func (t *Target) HasNewRebuildWant() bool {
-	return slices.ContainsFunc(t.Wants, func(want *Want) bool { return want.Source == SourceTaint && want.Position > t.LastRunEnd })
+// FindNewRebuildWant returns the first want with which a taint has requested the partition since its last run ended, or nil.
+func (t *Target) FindNewRebuildWant() *Want {
+	for _, want := range t.Wants {
+		if want.Source == SourceTaint && want.Position > t.LastRunEnd {
+			return want
+		}
+	}
+	return nil
 }
 
 // endInputWant records the outcome of want if it is among InputWants.

@@ -37,6 +37,10 @@ func (s *Scheduler) findInputFailure(target *model.Target, input string) (failur
 			failure.Position = min(failure.Position, target.Wants[index].Position)
 		}
 	}
+	// The job reports its inputs again for the rebuild, once the earlier wants have ended. Those must not wait for it, because taints can follow without end.
+	if rebuild := target.FindNewRebuildWant(); rebuild != nil && rebuild != target.Wants[0] && target.LastRunEnd > 0 && slices.Contains(target.DiscoveredInputs, input) {
+		failure.Position = min(failure.Position, rebuild.Position)
+	}
 	return failure, !history.isRepaired && target.Wants[0].Position < failure.Position, nil
 }
 

@@ -212,7 +212,7 @@ func (t *taintStep) isRebuilding(name string, head model.PartitionHead) bool {
 		return false
 	}
 	if head.State == api.PartitionMissing && len(target.DiscoveredInputs) > 0 {
-		return target.HasNewRebuildWant()
+		return target.FindNewRebuildWant() != nil
 	}
 	return slices.ContainsFunc(target.Wants, func(want *model.Want) bool { return want.Source == model.SourceTaint })
 }
