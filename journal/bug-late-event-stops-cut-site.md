@@ -20,6 +20,7 @@ A client's taint and a retired realm block both checks.
 
 - A late event lifted the block of a client's taint. The check ended at the replaced instance and so missed a taint of its inputs, and a taint of a partition that was being rebuilt left no record.
   The check now continues with the inputs of a replaced instance, and such a taint writes a record. Hidden lineage had both gaps before, and shares the fix (`TestLateEventHidesNoTaintOfAClientFromACutOffSite`).
+  A third realm kept its cached result until that taint also announced the instance again (`TestThirdRealmLearnsOfAClientsTaintDuringARebuildAfterALateEvent`).
 - A job that rejects a new rollup with an old model failed a client's want, which had succeeded after the heal before. The last failed attempt on outdated inputs now ends no want:
   all wait for the other realm and then get new attempts (`TestRunWithOutdatedInputsFailsNoWant`). So such a partition can have twice `max_attempts` runs.
 

@@ -170,3 +170,29 @@ func TestRunWithOutdatedInputsFailsNoWant(t *testing.T) {
 		}
 	})
 }
+
+func TestThirdRealmLearnsOfAClientsTaintDuringARebuildAfterALateEvent(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, site *testRealm) {
+		hq, other := startRealm(t, "hq"), startRealm(t, "other")
+		linkRealms(hq, site)
+		linkRealms(hq, other)
+		isLinkUp := linkRealms(site, other)
+		report := newJob("report/{time}", "@other/model")
+		report.Schedule = &api.Schedule{Cron: "* * * * *", Partition: "report/%H%M"}
+		site.applyJobs(newSourceJob("rollup", api.JobSource{StreamPrefix: "sensor/"}))
+		other.applyJobs(newJob("model", "@site/rollup"))
+		hq.applyJobs(report)
+		for _, realm := range []*testRealm{hq, site, other} {
+			realm.startWorker("w", 1)
+		}
+		advanceTime(70 * time.Second)
+		isLinkUp.Store(false)
+		site.setJobDuration(10 * time.Minute)
+		site.appendReading("sensor/late", "{}")
+		advanceTime(time.Minute)
+		hq.requireRunCount("hq/report/0002", 1)
+		call(t, site.CreateTaint, api.CreateTaintRequest{Partition: "site/rollup"})
+		advanceTime(time.Minute)
+		hq.requireRunCount("hq/report/0003", 0)
+	})
+}

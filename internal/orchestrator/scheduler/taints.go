@@ -133,6 +133,8 @@ func (t *taintStep) overrideReplacement(name string) error {
 	}
 	replaced, found, err := t.reader.FindPendingReplacement(name, head)
 	if found {
+		// The invalidation makes the other realms repeat their checks.
+		t.progress.Instances = append(t.progress.Instances, api.Instance{Partition: name, RunID: replaced.RunID})
 		t.batch.Add(model.PartitionStream(name), head.Version, model.TypePartitionTainted, model.PartitionRecord{RunID: replaced.RunID, Job: replaced.Job, Message: t.formatMessage()})
 	}
 	return err
