@@ -194,6 +194,7 @@ func TestGroupPassesNoEventOfANewGrantThatOnlySomeOfItsUsersHave(t *testing.T) {
 	require.NoError(t, f.appendEvent(f.NewClient("hq"), "hq/order/1"))
 	_, err := client.JoinGroup(t.Context(), f.connectClient(second, "hq"), "stock", client.GroupOptions{})
 	require.ErrorContains(t, err, `"hq/order/", for which this user lacks a read grant`)
+	require.Equal(t, api.CodeUnavailable, api.CodeOf(err), "the grant may still reach this node")
 	f.setOrderGrant("second", second, true)
 	f.requireGroupStreams(second, "hq/order/1", "hq/order/1", "hq/stock/1")
 }
