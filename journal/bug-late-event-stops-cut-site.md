@@ -26,3 +26,10 @@ A client's taint and a retired realm block both checks.
 
 **Open.** If the cut starts while headquarters itself rebuilds the model, the site has the taint but no instance, and its consumers wait for the heal (`TestKnownIssueCutDuringTheRebuildOfAnInputAfterALateEventStopsNoSchedule`).
 Using the replaced instance was rejected without being built: the site has imported its invalidation already, so nothing would rebuild those consumers, and a delay would become a wrong answer.
+
+**Leads of the same tester**, each checked with a test.
+
+- A run with outdated inputs could report an input that fails, and so fail a client's want. The partition now waits for current inputs, and its job reports its inputs again (`TestInputThatARunWithOutdatedInputsHasReportedFailsNoWant`).
+- Such a run has no `checked_position`, so each earlier report of a lost optional input counted as an arrival, and it was rebuilt without end. Its own position now counts (`TestLostInputOfARetiredRealmIsOmittedOnceByARunWithOutdatedInputs`).
+- An earlier release ignores `has_outdated_inputs`, so its fold gives the failure to the wants. That state is valid, loads from a checkpoint and converges once the wants end (`TestFoldOfAnEarlierReleaseStaysValidAfterARunWithOutdatedInputs`).
+  If such a node becomes the leader meanwhile, those wants fail.

@@ -77,3 +77,25 @@ func (s *Scheduler) resumeFailedWant(batch *model.Batch, name string) {
 		batch.CreateWant(model.GeneratedIDPrefix+"rebuild:"+s.generateID(), model.WantCreated{Partition: name, Source: model.SourceResume})
 	}
 }
+
+// listDiscoveredInputs is model.State.ListDiscoveredInputs without those that have failed after a run with outdated inputs of the partition
+// name has reported them. They may follow from those inputs, so the partition then needs current ones, with which its job reports them again.
+func (s *Scheduler) listDiscoveredInputs(name string, target *model.Target) (inputs []string, needsCurrentInputs bool, _ error) {
+	inputs = s.state.ListDiscoveredInputs(target)
+	hasFailed := func(input string) bool {
+		_, found := s.state.FindInputFailure(target, input)
+		return found
+	}
+	if !s.state.HasRemoteInputs || !slices.ContainsFunc(inputs, hasFailed) {
+		return inputs, false, nil
+	}
+	head, err := s.readHead(name)
+	if err != nil || head.RunID == "" {
+		return inputs, false, err
+	}
+	run, err := s.environment.Reader.ReadScheduledRun(s.state.Realm, head.RunID)
+	if !run.HasOutdatedInputs || head.State != api.PartitionMissing {
+		return inputs, false, err
+	}
+	return slices.DeleteFunc(inputs, hasFailed), true, nil
+}

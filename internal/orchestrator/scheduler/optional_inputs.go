@@ -92,8 +92,13 @@ func (s *Scheduler) isLostInstanceReported(input, runID string) (bool, error) {
 	if position == 0 {
 		return false, err
 	}
-	run, err := s.environment.Reader.ReadScheduledRun(s.state.Realm, runID)
-	return err == nil && position > run.CheckedPosition, err
+	first, _, err := s.environment.Reader.ReadEvent(model.KindRun.Stream(s.state.Realm, runID), 0)
+	if err = model.IgnoreLost(model.IgnoreDeleted(err)); err != nil {
+		return false, err
+	}
+	// A deleted run has neither position, and one with outdated inputs only the second.
+	run, _ := model.Decode[model.RunScheduled](first)
+	return position > cmp.Or(run.CheckedPosition, first.Position), nil
 }
 
 // listInvalidOptionalInputs returns the built optional inputs that a taint reaches, but that their owner, which may be cut off, has not tainted.

@@ -17,6 +17,8 @@ type candidate struct {
 	model.Resolution
 	rank          *model.Rank
 	outputWorkers map[string]string
+	// discoveredInputs are those with which the Resolution was made.
+	discoveredInputs []string
 	// isOutdated is true if only acceptsOutdatedLineage permits the run.
 	isOutdated bool
 }
@@ -157,7 +159,11 @@ func (s *Scheduler) expireWants(name string, overdue []*model.Want) error {
 
 func (s *Scheduler) resolveTarget(v *vertex, target *model.Target) (*candidate, error) {
 	v.resolved, v.cycle = nil, nil
-	resolution, err := s.state.ActiveJobs().Resolve(s.readHead, v.name, s.state.ListDiscoveredInputs(target), s.state.DefinedJobs(), s.matchRealms)
+	discoveredInputs, needsCurrentInputs, err := s.listDiscoveredInputs(v.name, target)
+	if err != nil {
+		return nil, err
+	}
+	resolution, err := s.state.ActiveJobs().Resolve(s.readHead, v.name, discoveredInputs, s.state.DefinedJobs(), s.matchRealms)
 	s.budget -= len(resolution.Inputs) + len(resolution.Missing)
 	if err != nil || resolution.Head.Position > s.state.Position {
 		// A record that the State does not include marks the partition dirty when it is applied.
@@ -181,7 +187,7 @@ func (s *Scheduler) resolveTarget(v *vertex, target *model.Target) (*candidate, 
 	}
 	isBlocked, isComplete, err := s.checkLineage(v.name, resolution)
 	isOutdated := false
-	if isBlocked && isComplete {
+	if isBlocked && isComplete && !needsCurrentInputs {
 		isOutdated, err = s.acceptsOutdatedLineage(v.name, resolution)
 	}
 	if err != nil {
@@ -203,7 +209,7 @@ func (s *Scheduler) resolveTarget(v *vertex, target *model.Target) (*candidate, 
 	case s.taintLostInputs(v.name, target, resolution.Inputs):
 	case !target.RetryAt.After(s.environment.RealmTime) && s.state.FindRevokedRun(v.name) == nil:
 		outputWorkers, err := s.environment.Reader.ReadOutputWorkers(s.state.Realm, resolution.Inputs)
-		return &candidate{resolution, v.demand.rank, outputWorkers, isOutdated}, err
+		return &candidate{resolution, v.demand.rank, outputWorkers, discoveredInputs, isOutdated}, err
 	}
 	return nil, nil
 }
@@ -267,7 +273,7 @@ func (s *Scheduler) scheduleRun(name string, ready *candidate, worker *model.Wor
 	target := s.state.Targets[name]
 	run := &model.RunScheduled{
 		Partition: name, Worker: worker.Name, WorkerUser: worker.User, Attempt: target.FailedAttempts + 1,
-		Job: ready.Job.Info, Parameters: ready.Parameters, Inputs: ready.Inputs, DiscoveredInputs: s.state.ListDiscoveredInputs(target),
+		Job: ready.Job.Info, Parameters: ready.Parameters, Inputs: ready.Inputs, DiscoveredInputs: ready.discoveredInputs,
 		CheckedPosition: s.state.Position, Background: ready.rank.Background, WantIDsTruncated: len(target.Wants) > maxRecordedWantIDs,
 		OutputWorkers: ready.outputWorkers, OmittedInputs: ready.Omitted, Warning: model.DescribeMixedVersions(ready.Inputs),
 		HeartbeatInterval: api.Duration(s.config.HeartbeatInterval), LeaseTimeout: api.Duration(s.config.LeaseTimeout),
