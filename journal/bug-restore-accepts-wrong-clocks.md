@@ -11,6 +11,9 @@ only collects has such an old last event with a fresh backup: on correct clocks,
 
 **Fix.** The first checkpoint has the system time and a gap back to the last commit time, marked as a restore's. The clock then follows the system clocks,
 however long the gap, unless a linked realm contradicts them. The mark is an optional JSON field; without it a gap counts as a restart's.
+The same tester then set the only site's clock 2 h back: the restored headquarters continued from its last event, 10 days earlier. It now continues from
+the earliest contradicting clock. That is still 2 h off in this case, since one realm against one cannot show whose clocks are wrong. It is a known issue,
+and that script still shows it. We kept the fix: the old bug needed only new machines without NTP, and its commit times stayed wrong after the correction.
 
 **Options left out.** A refusal in `restore` has no second clock to compare with when it reads a file. The commit time is not used if it is
 later than plausible system clocks: after a corrected error it stays in the future, and the realm would fire early ticks at each restore.
@@ -18,6 +21,6 @@ Clocks that are behind are therefore still accepted, but a restart accepts them 
 contradict the clocks, so waiting would gain nothing.
 
 **Tests.** `TestRestoreOnWrongClocksKeepsThemOutOfCommitTimes`, whose three cases fail without a fix, and
-`TestRestoredClockFollowsTheSystemClocksUnlessALinkedRealmContradictsThem`. Both testers' scripts pass.
+`TestRestoredClockFollowsTheSystemClocksUnlessALinkedRealmContradictsThem`. The scripts of the first two finds pass.
 
 **Cost.** A realm with links whose last restored event is over an hour old waits for a link: appends for up to 10 s, schedules for up to 5 minutes.

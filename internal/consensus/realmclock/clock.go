@@ -134,8 +134,28 @@ func (c *Clock) Update(monotonic time.Duration, median Offset) {
 	case c.isProvisional && !c.isSet(median):
 		// A reset of the system clocks says nothing against their earlier reading.
 	case c.isProvisional:
+		if c.isRestored && c.countVotes() < 0 {
+			c.raiseLowerBound()
+		}
 		c.accept(c.lowerBound)
 	}
+}
+
+// raiseLowerBound moves lowerBound to the earliest linked clock that is not behind it, so that each of those keeps its vote.
+func (c *Clock) raiseLowerBound() {
+	earliest := c.median
+	for _, sample := range c.linked {
+		if c.monotonic-sample.receivedAt <= linkedSampleTimeout && c.isPossible(sample.offset) {
+			earliest = min(earliest, sample.offset)
+		}
+	}
+	if earliest < c.median {
+		c.lowerBound = max(c.lowerBound, earliest)
+	}
+}
+
+func (c *Clock) isPossible(linked Offset) bool {
+	return linked > c.lowerBound || linked.agreesWith(c.lowerBound)
 }
 
 func (c *Clock) accept(next Offset) {
@@ -175,12 +195,11 @@ func (c *Clock) isMedianConfirmed() bool {
 // A realm contradicts it by agreeing with the realm clock or, after a restart, by showing a shorter outage.
 func (c *Clock) countVotes() (votes int) {
 	for _, sample := range c.linked {
-		isPossible := sample.offset > c.lowerBound || sample.offset.agreesWith(c.lowerBound)
 		switch {
 		case c.monotonic-sample.receivedAt > linkedSampleTimeout:
 		case sample.offset.agreesWith(c.median):
 			votes++
-		case sample.offset.agreesWith(c.accepted), c.isProvisional && isPossible && c.median.Sub(sample.offset) > maxUnquestionedOutage:
+		case sample.offset.agreesWith(c.accepted), c.isProvisional && c.isPossible(sample.offset) && c.median.Sub(sample.offset) > maxUnquestionedOutage:
 			votes--
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 )
 
 func TestRestoredClockFollowsTheSystemClocksUnlessALinkedRealmContradictsThem(t *testing.T) {
@@ -19,7 +21,8 @@ func TestRestoredClockFollowsTheSystemClocksUnlessALinkedRealmContradictsThem(t 
 		"old event, linked":     {now.Add(-40 * day), now, true, now},
 		"event in the future":   {now.Add(365 * day), now, false, now},
 		"clocks ahead, cut off": {now.Add(-day), now.Add(365 * day), false, now.Add(365 * day)},
-		"clocks ahead, linked":  {now.Add(-day), now.Add(365 * day), true, now.Add(-day)},
+		"clocks ahead, linked":  {now.Add(-day), now.Add(365 * day), true, now},
+		"clocks behind, linked": {now.Add(-day), now.Add(-2 * time.Hour), true, now.Add(-2 * time.Hour)},
 		"clocks unset":          {now.Add(-day), time.Unix(0, 0), false, now.Add(-day)},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -37,4 +40,14 @@ func TestRestoredClockFollowsTheSystemClocksUnlessALinkedRealmContradictsThem(t 
 			}
 		})
 	}
+}
+
+func TestKnownIssueRestoredRealmKeepsCorrectClocksAgainstOneSlowLinkedRealm(t *testing.T) {
+	now := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
+	clock, median := New(DefaultStepDelay), NewOffset(now, 0)
+	clock.Update(0, median)
+	clock.Start(ChooseRestoredTime(now.Add(-24*time.Hour), now, true))
+	clock.ObserveLinked("site", now.Add(-2*time.Hour), 0)
+	clock.Update(time.Second, median)
+	knownissue.ExpectFailure(t, clock.Accepted() == median, "the realm takes the time of the linked realm")
 }
