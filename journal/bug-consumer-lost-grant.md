@@ -57,4 +57,12 @@ A tester then showed that a running member without the grant kept reading while 
 The record now starts a new epoch in every shard, which invalidates earlier progress and receipts, and a refused member stops its read. `TestRunningMemberSavesNoProgressPastTheEventsOfAGrantThatItGetsLate` failed before.
 
 Cost: one record and one new assignment per added prefix, which repeats the unsaved events of the other members. After the removal of such a grant, the group stops until a reset.
-Events that a member passes before the group has recorded the grant are not delivered, like those from before the grant. With `LoadTokens`, that extends to the member's next report, at most 1 s later. Earlier members ignore the record.
+Events that a member passes before the group has recorded the grant are not delivered, like those from before the grant. Earlier members ignore the record.
+
+## Tokens that the application stores
+
+An epoch does not invalidate the tokens of `LoadTokens`. Until its next report, up to 1 s after the record, a member without the grant delivered pages whose `Page.Tokens` were past the events of that grant.
+This was found by reading the previous fix. Such a member now loads the group's state between the read of a page and its delivery, and drops the page if the group has added a grant.
+Waiting for the next report would have needed no request, but would have limited a member to one page a second.
+
+`TestStoredTokensPassNoEventOfARecordedGrant` failed before. Cost: one or two stream reads per page, only with `LoadTokens` in a group whose grants do not cover its filter.

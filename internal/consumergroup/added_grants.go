@@ -2,6 +2,7 @@ package consumergroup
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -76,6 +77,27 @@ func (g *group) recordGrant(next *state, stream string) {
 	for index := range next.shards {
 		next.shards[index].Epoch = next.version + 1
 	}
+}
+
+// newGrantObserver returns a copy of g for another goroutine, or nil if the recorded grants cover all that the filter selects.
+func (g *group) newGrantObserver() *group {
+	if g.state.users == nil {
+		return nil
+	}
+	if _, canAddGrant := FindMissingGrant(g.state.replacePrefixes(), g.state.listRecordedGrants()); !canAddGrant {
+		return nil
+	}
+	observer := *g
+	observer.state, observer.probe = g.state.clone(), nil
+	return &observer
+}
+
+// detectAddedGrant loads the state, and reports whether it has an added grant that recorded does not cover.
+func (g *group) detectAddedGrant(ctx context.Context, recorded replay.Grants) (isAdded bool, _ error) {
+	if err := g.loadState(ctx); err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(g.state.listAddedGrants(), func(added addedGrant) bool { return !recorded.AllowsAll(added.Prefix) }), nil
 }
 
 // findPropagationEnd returns the local time until which a node may lack added.

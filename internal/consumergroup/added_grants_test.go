@@ -2,7 +2,9 @@ package consumergroup
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -145,4 +147,94 @@ func TestRunningMemberSavesNoProgressPastTheEventsOfAGrantThatItGetsLate(t *test
 			require.Subset(t, listReceived(members...), expected, delay)
 		})
 	}
+}
+
+// tokenApplication stores the IDs of its events together with Page.Tokens.
+type tokenApplication struct {
+	mutex    sync.Mutex
+	tokens   map[int]api.Token
+	eventIDs []string
+}
+
+func (f *fixture) newTokenApplication() *tokenApplication {
+	application := &tokenApplication{tokens: map[int]api.Token{}}
+	f.options.Types = []string{"Reading"}
+	f.options.LoadTokens = func(context.Context, []int) (map[int]api.Token, error) {
+		application.mutex.Lock()
+		defer application.mutex.Unlock()
+		return maps.Clone(application.tokens), nil
+	}
+	return application
+}
+
+// startMember returns once member has its shards.
+func (a *tokenApplication) startMember(ctx context.Context, member *testMember) {
+	go func() {
+		for page, err := range member.ReadPages(ctx) {
+			if err != nil {
+				return
+			}
+			a.mutex.Lock()
+			maps.Copy(a.tokens, page.Tokens())
+			for _, event := range page.Events {
+				a.eventIDs = append(a.eventIDs, event.ID)
+			}
+			a.mutex.Unlock()
+			member.Acknowledge(page.Events[len(page.Events)-1])
+		}
+	}()
+	time.Sleep(settleTime)
+}
+
+func (a *tokenApplication) listEventIDs() []string {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.Clone(a.eventIDs)
+}
+
+func (f *fixture) appendToStreams(siteIndex int) (ids []string) {
+	for streamIndex := range 20 {
+		ids = append(ids, f.appendEvent(f.sites[siteIndex], streamIndex))
+	}
+	return ids
+}
+
+func TestStoredTokensPassNoEventOfARecordedGrant(t *testing.T) {
+	// Each delay ends before the next report of the second member.
+	for _, delay := range []time.Duration{time.Millisecond, 200 * time.Millisecond} {
+		runWithShardKey(t, api.ShardByStream, func(t *testing.T, f *fixture) {
+			application, first, second := f.newTokenApplication(), f.newUser("first"), f.newUser("second")
+			application.startMember(t.Context(), f.joinGroupThrough(first))
+			application.startMember(t.Context(), f.joinGroupThrough(second))
+			expected := f.appendToStreams(0)
+			time.Sleep(2 * time.Second)
+			first.setGrants("site-0/", "site-1/")
+			f.appendToStreams(1)
+			time.Sleep(delay)
+			require.Len(t, f.loadState().listAddedGrants(), 1)
+			expected = slices.Concat(expected, f.appendToStreams(1), f.appendToStreams(0))
+			time.Sleep(time.Second)
+			second.setGrants("site-0/", "site-1/")
+			time.Sleep(settleTime)
+			received := application.listEventIDs()
+			require.Subset(t, received, expected, delay)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(received))), len(received), "an event was delivered twice")
+		})
+	}
+}
+
+func TestMemberWithStoredTokensContinuesAfterAFailedCheckOfTheGrants(t *testing.T) {
+	runForEachShardKey(t, func(t *testing.T, f *fixture) {
+		application := f.newTokenApplication()
+		member := f.joinGroupThrough(f.newUser("first"))
+		application.startMember(t.Context(), member)
+		expected := f.appendToStreams(0)
+		time.Sleep(time.Second)
+		member.failsStreamReads.Store(true)
+		expected = append(expected, f.appendToStreams(0)...)
+		time.Sleep(time.Second)
+		member.failsStreamReads.Store(false)
+		time.Sleep(settleTime)
+		require.Equal(t, expected, application.listEventIDs())
+	})
 }

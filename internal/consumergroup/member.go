@@ -99,6 +99,8 @@ type session struct {
 	streamLimit []string
 	// propagationEnd is that of the last added grant, or zero.
 	propagationEnd time.Time
+	// grantObserver is nil without Options.LoadTokens, and may be nil with it. It belongs to the goroutine of deliverSession.
+	grantObserver *group
 	// ctx is canceled under Member.mutex. The session then delivers no further page.
 	ctx  context.Context
 	stop context.CancelFunc
@@ -238,6 +240,12 @@ func (m *Member) deliverSession(ctx context.Context, current *session, yield fun
 			}
 			if err != nil {
 				return false, err
+			}
+			// No epoch invalidates the tokens that an application stores, so the page must precede the record of any grant that its read did not require.
+			if current.grantObserver != nil && len(page.Events) > 0 {
+				if isAdded, err := current.grantObserver.detectAddedGrant(ctx, opened.recordedGrants); isAdded || err != nil {
+					return false, err
+				}
 			}
 			for _, part := range m.splitAtRedelivery(current, page, start) {
 				if err := m.changed.WaitUntil(ctx, func() bool { return m.admitPage(current, &part, opened.skipCount) }); err != nil {

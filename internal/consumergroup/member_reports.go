@@ -127,5 +127,8 @@ func (m *Member) startSession() {
 	if added := m.group.state.listAddedGrants(); len(added) > 0 && m.session.streamLimit == nil {
 		m.session.propagationEnd = m.group.findPropagationEnd(added[len(added)-1])
 	}
+	if m.options.LoadTokens != nil {
+		m.session.grantObserver = m.group.newGrantObserver()
+	}
 	m.session.ctx, m.session.stop = context.WithCancel(m.lifetime)
 }
