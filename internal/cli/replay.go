@@ -38,7 +38,9 @@ func newReplayCommand() *cobra.Command {
 			request.Backward, request.Limit, request.Stale = printer.backward, printer.selectPageLimit(), printer.stale
 			request.Wait, request.MinPosition = printer.follow, api.Position(printer.minPosition)
 			request.History, request.ReuseBuffers = printer.history, true
-			return withClient(command, request.Realm, func(ctx context.Context, store *client.Client) error {
+			isConnected := false
+			err := withClient(command, request.Realm, func(ctx context.Context, store *client.Client) error {
+				isConnected = true
 				if command.Flags().Changed("group") {
 					return group.printEvents(ctx, &printer, store, request)
 				}
@@ -54,6 +56,10 @@ func newReplayCommand() *cobra.Command {
 				}
 				return cmp.Or(printer.printConsumer(ctx, consumer.ReadPages(ctx), consumer.Acknowledge), consumer.Close())
 			})
+			if !isConnected && printer.table != nil {
+				return printer.table.Finish(err)
+			}
+			return err
 		},
 	}
 	printer.addFlags(command)

@@ -118,6 +118,10 @@ func NewLiveArrowWriter(output io.Writer) Writer { return startArrowStream(outpu
 func startArrowStream(output io.Writer, isLive bool) Writer {
 	w := &arrowWriter{output: bufio.NewWriter(output), isLive: isLive}
 	_ = WriteArrowSchema(w) // The next Flush returns the error.
+	if !isLive {
+		// Some readers take 0 bytes for an empty table. The next Flush repeats the error.
+		_ = w.output.Flush()
+	}
 	return w
 }
 

@@ -24,6 +24,9 @@ func TestArrowStreamIsInvalidUntilItIsFinished(t *testing.T) {
 		return rowCount, reader.Err()
 	}
 	table := NewArrowWriter(&output)
+	require.NotZero(t, output.Len(), "some readers take 0 bytes for an empty table")
+	_, err := countRows()
+	require.Error(t, err)
 	for _, eventCount := range []int{0, 1, 0, 1000} {
 		require.NoError(t, table.WriteEvents(make([]api.Event, eventCount)))
 		_, err := countRows()
