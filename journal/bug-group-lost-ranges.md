@@ -88,4 +88,5 @@ an application that passes the realm's plain new ID would be told old losses aga
 `TestStoppedMemberLearnsALossThatPrecedesADeletionOfItsGroup` and `TestMemberLearnsTheLossOfASiteAcrossAResetADeletionAndARestore` failed before.
 
 Still open: a member without a history, and a reset that the restore itself has lost. Neither the request nor the restored realm has a trace of what that member has processed.
-`TestKnownIssueStoppedMemberWithoutAHistoryLearnsAPassedLoss` shows the first.
+`TestKnownIssueStoppedMemberWithoutAHistoryLearnsAPassedLoss` shows the first, and `TestKnownIssueStoppedMemberLearnsALossWhoseResetARestoreHasLost` the second.
+An unknown loss number is no evidence either: the member that needs the range joined before that reset, so its number is a known one.

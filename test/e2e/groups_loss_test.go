@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/client"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 )
 
 // drainGroup runs a member of the group name at hq, which passes lastRead, and returns its history.
@@ -69,4 +72,37 @@ func TestMemberLearnsTheLossOfASiteAcrossAResetADeletionAndARestore(t *testing.T
 	require.NoError(t, err)
 	_, err = local.drainGroup("reset-before", latest)
 	require.NoError(t, err)
+}
+
+func TestKnownIssueStoppedMemberLearnsALossWhoseResetARestoreHasLost(t *testing.T) {
+	const name = "warehouse"
+	local := startRestoreFleet(t, 1)
+	_, err := local.drainGroup(name, 0)
+	require.NoError(t, err)
+	backup := local.createBackup("hq")
+	local.forkSite()
+	lastRead, err := local.drainGroup(name, 0)
+	require.NoError(t, err)
+	local.requireSuccess("hq", "fork", "resolve", "site-01", "--yes")
+	local.requireMirrored("hq", "site-01")
+	local.requireSuccess("hq", "group", "reset", name, "--to", "saved", "--yes")
+	local.requireGroupLoss(name, lastRead, "site-01")
+
+	local.restoreBackup("hq", backup)
+	local.requireMirrored("hq", "site-01")
+	local.requireSuccess("hq", "group", "reset", name, "--to", "saved", "--yes")
+	// The member passes the history of each refusal, until it is admitted.
+	var lostRealms []string
+	for range 3 {
+		if _, err = local.drainGroup(name, lastRead); err == nil {
+			break
+		}
+		match := regexp.MustCompile(`with history (\S+) `).FindStringSubmatch(err.Error())
+		require.NotNil(t, match, err)
+		require.NoError(t, lastRead.UnmarshalText([]byte(match[1])))
+		lostRealms = append(lostRealms, api.AsError(err, api.CodeInternal).Lost.Realm)
+	}
+	require.NoError(t, err)
+	require.Contains(t, lostRealms, "hq")
+	knownissue.ExpectFailure(t, slices.Contains(lostRealms, "site-01"), "the restored group has neither the reset nor a token with a lost event of the site")
 }
