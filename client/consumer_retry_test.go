@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"cmp"
+	"context"
 	"testing"
 	"time"
 
@@ -45,6 +46,40 @@ func TestRepeatedReadPagesSavesNoUnacknowledgedEvent(t *testing.T) {
 			require.NoError(t, err)
 			require.Contains(t, string(last.Events[0].Data), `"token"`)
 			require.Equal(t, ids[processedCount:], f.openConsumer(selectReadings()).eventIDs, acknowledgedCounts)
+		})
+	}
+}
+
+func TestAcknowledgementFromAnEarlierReadPagesIsSavedWithItsToken(t *testing.T) {
+	// Each value is the count of pages that one further call of ReadPages delivers before the acknowledgement.
+	for _, pageCounts := range [][]int{{0}, {1}, {1, 0, 2}, {4}, {4, 1}} {
+		runConsumerTest(t, func(t *testing.T, f consumerFixture) {
+			f.appendReadings("a", "b", "c", "d")
+			request := selectReadings()
+			request.Limit = 1
+			consumer, err := client.OpenConsumer(t.Context(), f.store, "warehouse", request)
+			require.NoError(t, err)
+			var events []api.Event
+			for _, pageCount := range append([]int{4}, pageCounts...) {
+				ctx, cancel := context.WithCancel(t.Context())
+				if pageCount == 0 {
+					cancel()
+				}
+				for page, err := range consumer.ReadPages(ctx) {
+					require.True(t, err == nil || ctx.Err() != nil, err)
+					events = append(events, page.Events...)
+					if pageCount--; pageCount <= 0 {
+						break
+					}
+				}
+				cancel()
+			}
+			consumer.Acknowledge(events[2])
+			require.NoError(t, consumer.Close())
+			last, err := f.store.ReadStream(t.Context(), api.ReadStreamRequest{Stream: "hq/consumer/warehouse", Backward: true, Limit: 1})
+			require.NoError(t, err)
+			require.Contains(t, string(last.Events[0].Data), `"token"`, pageCounts)
+			require.Equal(t, []string{"d"}, f.openConsumer(selectReadings()).eventIDs, pageCounts)
 		})
 	}
 }

@@ -22,14 +22,21 @@ type tokenTracker struct {
 	// earlierToken resumes after earlierEvent, which is the last acknowledged event of an earlier replay.
 	earlierEvent processedEvent
 	earlierToken api.Token
+	// longestReplay has the pages of the earlier replay that has delivered the highest cursor, because their acknowledgements may still follow.
+	longestReplay history.Tracker
+	// lastCursor and longestReplayCursor are those of the last events in Tracker and longestReplay.
+	lastCursor, longestReplayCursor api.Cursor
 }
 
-// restartReplay discards the pages of the previous replay. Its unacknowledged events would otherwise count as predecessors of those of the next one.
+// restartReplay removes the pages of the previous replay from Tracker. Its unacknowledged events would otherwise count as predecessors of those of the next one.
 func (t *tokenTracker) restartReplay(acknowledged *processedEvent) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.earlierEvent, t.earlierToken = *acknowledged, t.findToken(acknowledged)
-	t.Tracker = history.Tracker{Token: t.start}
+	if t.lastCursor > t.longestReplayCursor {
+		t.longestReplay, t.longestReplayCursor = t.Tracker, t.lastCursor
+	}
+	t.Tracker, t.lastCursor = history.Tracker{Token: t.start}, 0
 	t.Token.Points = slices.Clone(t.start.Points)
 }
 
@@ -37,8 +44,9 @@ func (t *tokenTracker) addPage(page *api.EventPage) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isIncomplete = t.isIncomplete || page.Token == ""
-	if !t.isIncomplete {
+	if !t.isIncomplete && len(page.Events) > 0 {
 		t.AddPage(page)
+		t.lastCursor = page.Events[len(page.Events)-1].Cursor
 	}
 }
 
@@ -54,7 +62,10 @@ func (t *tokenTracker) findToken(processed *processedEvent) api.Token {
 	if *processed == t.earlierEvent && t.earlierToken != "" {
 		return t.earlierToken
 	}
-	return t.EncodeThrough(processed.Cursor, processed.history, processed.position)
+	if token := t.EncodeThrough(processed.Cursor, processed.history, processed.position); token != "" {
+		return token
+	}
+	return t.longestReplay.EncodeThrough(processed.Cursor, processed.history, processed.position)
 }
 
 // checkRestore refuses to continue from a save that precedes a restore of the connected realm, unless

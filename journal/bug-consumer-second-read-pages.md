@@ -9,3 +9,9 @@ An independent model tester found it. An application failed at an event, called 
 **Not chosen:** resuming at the last acknowledged event, which would change the documented start.
 
 **Test.** `TestRepeatedReadPagesSavesNoUnacknowledgedEvent` in `client` failed before. No cost.
+
+## An acknowledgement that follows the next call
+
+An independent model tester suspected a regression. If another goroutine acknowledged an event of the first call that the second had not delivered yet, the save had a cursor but no token,
+so the next run could not check the histories of the other realms. The tracker of the earlier call that has delivered the highest cursor now answers for such an event.
+`TestAcknowledgementFromAnEarlierReadPagesIsSavedWithItsToken` failed before. Cost: the memory of one more tracker.
