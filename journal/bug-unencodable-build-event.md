@@ -26,6 +26,9 @@ for each of those events. A node of an earlier release ignores the successor, bu
 stops the requests to that realm. A successor would apply the taint locally, but realms of earlier releases and filtered mirrors read those streams by name, and would keep using the tainted
 instances. No realm can tell which releases mirror it through a relay. A sealed job, schedule or worker stream needs another name for that job or worker.
 
+Two more designs were examined by reading, and not built. Omitting the announcement fails in the same way as a successor. Sending the invalidations through each outbox
+reaches only the realms that this one knows, and the scheduler's check for unimported invalidations reads the sealed stream, so a consumer would still use a tainted instance.
+
 **Tests.** `damaged_events_test.go` and `sealed_streams_test.go` in `internal/orchestrator`, and `TestSealOfABuildStreamThatNeverEndsIsRefused`.
 
 **Cost.** One pass of reflection over each decoded event; not measured. No format change.
