@@ -18,3 +18,6 @@ With the tester's script, five wants of the second site took 0.6 to 0.8 s during
 **Cost.** One goroutine and one timer per subscriber and plan. The simulation still plans without goroutines.
 
 **Not changed.** The first site's later grants wait for its own backfill. A plan still waits if 64 steps are late at once, and for the reads of a new subscriber's first selection.
+
+**Tests of those two cases.** With 65 waiting sites, another site's grant took 10.1 s of virtual time (`TestKnownIssueArchiveReadsOfManySitesDelayNoGrantOfAnotherSite`). A first selection delayed it by 20 s
+if the request dated from an archived position (`TestKnownIssueArchiveReadsOfAFirstSelectionDelayNoGrantOfAnotherSite`). A new site with only a want for an archived partition delayed it by 100 ms.

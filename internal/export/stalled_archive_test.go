@@ -12,7 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kolvana/realmlog/api"
+	"github.com/kolvana/realmlog/internal/base/knownissue"
 	"github.com/kolvana/realmlog/internal/base/vfs"
+	"github.com/kolvana/realmlog/internal/export"
 	"github.com/kolvana/realmlog/internal/objectstore/objectstoretest"
 	"github.com/kolvana/realmlog/internal/orchestrator/model"
 	"github.com/kolvana/realmlog/internal/store/machine"
@@ -33,6 +36,8 @@ func (r *receiver) sendWant(name string) {
 type slowArchiveFixture struct {
 	*origin
 	first, second *receiver
+	logError      func(...any)
+	others        []*receiver
 	// requestDelay is the time.Duration of each request to the archive. From archiveRequestTimeout on, the request fails.
 	requestDelay  atomic.Int64
 	tasks         sync.WaitGroup
@@ -43,10 +48,20 @@ const archivedPartitionCount = 12
 
 // runWithSlowArchive calls test in virtual time, after site-01 has sent a want for each archived partition.
 func runWithSlowArchive(t *testing.T, requestDelay time.Duration, test func(t *testing.T, hq *slowArchiveFixture)) {
+	runWithIdleSites(t, requestDelay, 0, func(t *testing.T, hq *slowArchiveFixture) {
+		for index := range archivedPartitionCount {
+			hq.first.sendWant(fmt.Sprint("hq/map/old-", index))
+		}
+		test(t, hq)
+	})
+}
+
+// runWithIdleSites calls test in virtual time, before any want for an archived partition. The fixture has otherSiteCount further sites.
+func runWithIdleSites(t *testing.T, requestDelay time.Duration, otherSiteCount int, test func(t *testing.T, hq *slowArchiveFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		objects := new(objectstoretest.Memory)
 		config := newArchivingConfig(t, vfs.NewMemory(), objects)
-		hq := &slowArchiveFixture{origin: newOrigin(t, config)}
+		hq := &slowArchiveFixture{origin: newOrigin(t, config), logError: t.Log}
 		defer hq.tasks.Wait()
 		hq.electLeader("hq/prices/")
 		hq.first, hq.second = hq.newReceiver(machine.Config{Realm: "site-01"}, "first"), hq.newReceiver(machine.Config{Realm: "site-02"}, "second")
@@ -56,6 +71,10 @@ func runWithSlowArchive(t *testing.T, requestDelay time.Duration, test func(t *t
 		}
 		hq.first.catchUp()
 		hq.second.catchUp()
+		for index := range otherSiteCount {
+			hq.others = append(hq.others, hq.newReceiver(machine.Config{Realm: fmt.Sprint("site-00-", index)}, "other"))
+			hq.others[index].catchUp()
+		}
 		hq.appendEvents("hq/private/", 3000)
 		hq.deleteEventsAndRestart(t, config, objects, false)
 		hq.first.exchange = nil // The restart has ended its transfer.
@@ -72,9 +91,6 @@ func runWithSlowArchive(t *testing.T, requestDelay time.Duration, test func(t *t
 			}
 			return run()
 		}
-		for index := range archivedPartitionCount {
-			hq.first.sendWant(fmt.Sprint("hq/map/old-", index))
-		}
 		hq.lateStepEnded = hq.planner.EnableBackgroundSteps(hq.tasks.Go)
 		test(t, hq)
 	})
@@ -85,7 +101,10 @@ func (f *slowArchiveFixture) planUntil(isDone func() bool) time.Duration {
 	start := time.Now()
 	for range 20 {
 		// A plan can have both an error for site-01 and the grant of site-02.
-		appends, _ := f.planner.Plan(f.openSnapshot("hq"), f.openMirrors(), true)
+		appends, err := f.planner.Plan(f.openSnapshot("hq"), f.openMirrors(), true)
+		if err != nil {
+			f.logError("plan error:", err)
+		}
 		if len(appends) == 0 {
 			<-f.lateStepEnded
 			continue
@@ -108,6 +127,10 @@ func (f *slowArchiveFixture) planUntilExported(realm, name string) time.Duration
 }
 
 func TestStalledArchiveDelaysNoGrantOfAnotherSite(t *testing.T) {
+	runWithIdleSites(t, archiveRequestTimeout, 0, func(t *testing.T, hq *slowArchiveFixture) {
+		hq.second.sendWant("hq/map/new")
+		require.Zero(t, hq.planUntilExported("site-02", "hq/map/new"), "the grant of a new partition must need no archive request")
+	})
 	runWithSlowArchive(t, archiveRequestTimeout, func(t *testing.T, hq *slowArchiveFixture) {
 		// The stall outlasts the steps for the grants of site-01, and several for their backfill.
 		for index := range 30 {
@@ -144,5 +167,28 @@ func TestStalledArchiveDelaysNoRemovalOfAPrefix(t *testing.T) {
 		hq.planUntilExported("site-01", "hq/map/old-0")
 		hq.first.catchUp()
 		require.Zero(t, hq.first.countStored("hq/prices/0"))
+	})
+}
+
+func TestKnownIssueArchiveReadsOfManySitesDelayNoGrantOfAnotherSite(t *testing.T) {
+	runWithIdleSites(t, archiveRequestTimeout, 65, func(t *testing.T, hq *slowArchiveFixture) {
+		for _, site := range hq.others {
+			site.sendWant("hq/map/old-0")
+		}
+		hq.second.sendWant("hq/map/new")
+		delay := hq.planUntilExported("site-02", "hq/map/new")
+		hq.requestDelay.Store(0)
+		knownissue.ExpectFailure(t, delay < archiveRequestTimeout/2, fmt.Sprintf("beyond 64 late steps a plan waits for each step, which delays the grant by %v", delay))
+	})
+}
+
+func TestKnownIssueArchiveReadsOfAFirstSelectionDelayNoGrantOfAnotherSite(t *testing.T) {
+	runWithIdleSites(t, archiveRequestTimeout, 0, func(t *testing.T, hq *slowArchiveFixture) {
+		// The request dates from a position that is now only in the archive.
+		hq.commitAppends([]api.StreamAppend{export.NewRequestAppend("hq", export.Request{Origin: "hq", Realm: "site-03", ID: "third", UntimedEnd: 100})})
+		hq.second.sendWant("hq/map/new")
+		delay := hq.planUntilExported("site-02", "hq/map/new")
+		hq.requestDelay.Store(0)
+		knownissue.ExpectFailure(t, delay < archiveRequestTimeout/2, fmt.Sprintf("a first selection is planned without a timeout, which delays the grant by %v", delay))
 	})
 }
