@@ -187,8 +187,10 @@ func (e *execution) prepareJob(ctx context.Context, files *workspace, position a
 	var stepErr error
 	reader := files.watchdog.wrapReader(e.newReader(readContext, position))
 	if err := files.watchdog.runStep(ctx, func() {
-		if stepErr = files.create(e.scratch, reader, &e.codeCache); stepErr == nil {
+		if stepErr = files.create(e.scratch, reader, &e.codeCache, &e.outputCache); stepErr == nil {
 			command, stepErr = e.buildCommand(files, e.findHTTPEndpoint(readContext))
+			// findHTTPEndpoint has also updated outputCache.firstLocalPosition.
+			e.outputCache.storeOutputs(files.copiedOutputs, files.watchdog)
 		}
 	}); err != nil {
 		return supervisor.Command{}, err

@@ -44,6 +44,7 @@ func (w *worker) findHTTPEndpoint(ctx context.Context) string {
 		defer cancel()
 		if status, err := w.Store.Status(ctx); err == nil {
 			w.setHTTPEndpoint(status)
+			w.outputCache.setFirstLocalPosition(status)
 		}
 	}
 	return w.httpEndpoint.Load().url

@@ -52,7 +52,7 @@ type Config struct {
 	WorkDirectory string
 	// OutputDirectory keeps the outputs above api.MaxOutputBytes, by hash.
 	OutputDirectory string
-	// StateDirectory, unless empty, keeps a derived name and the code of jobs across restarts.
+	// StateDirectory, unless empty, keeps a derived name, the code of jobs and the outputCache across restarts.
 	StateDirectory string
 }
 
@@ -70,6 +70,7 @@ type worker struct {
 	scratch        *supervisor.Scratch
 	supervisor     *supervisor.Supervisor
 	codeCache      jobcode.Cache
+	outputCache    outputCache
 	httpEndpoint   atomic.Pointer[httpEndpoint]
 	// slots keeps a new job from overlapping a canceled one that is still being killed.
 	slots *semaphore.Weighted
@@ -103,6 +104,7 @@ func Run(ctx context.Context, config Config) error {
 	defer w.scratch.Unlock()
 	defer w.supervisor.Close()
 	w.codeCache.Directory = filepath.Join(cmp.Or(w.StateDirectory, w.scratch.Path), "realmlog-code-cache")
+	w.outputCache.directory = filepath.Join(cmp.Or(w.StateDirectory, w.scratch.Path), "realmlog-output-cache")
 	stopping, stop := context.WithCancelCause(ctx)
 	reporting, stopReporting := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopReporting()
@@ -155,6 +157,7 @@ func (w *worker) serveAssignments(ctx context.Context) error {
 	}
 	w.realm = status.Realm
 	w.setHTTPEndpoint(status)
+	w.outputCache.setFirstLocalPosition(status)
 	if w.Builds != nil {
 		w.renewals.Go(func() { w.renewRegistration(ctx) })
 	}
