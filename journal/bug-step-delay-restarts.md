@@ -12,3 +12,7 @@ Earlier builds ignore the two fields and time the step as before.
 **Test.** `TestLastingStepIsAcceptedDuringRollingRestarts` in the simulation fails without the fix.
 
 **Cost.** About 60 bytes in each probe answer while a step is pending.
+
+**A regression.** An independent model tester kept a step contradicted by headquarters for longer than the delay, stopped two of three nodes for over 45 s, and
+started one. It adopted the elapsed delay without the linked realm's sample, which a node sent only on request, and accepted the step: commit times went a year ahead.
+A report with an elapsed delay now always has the samples. `TestReturningNodeAcceptsNoStepThatALinkedRealmContradicts` fails without that.

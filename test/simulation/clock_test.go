@@ -203,3 +203,20 @@ func TestCommandsAfterALongPowerCutWaitOnlyBrieflyForALinkedRealm(t *testing.T) 
 	r.linkClock("hq", 0)
 	r.requireCommitTimeOffset(0)
 }
+
+func TestReturningNodeAcceptsNoStepThatALinkedRealmContradicts(t *testing.T) {
+	r := newRealmTest(t, *simulation.FirstSeed)
+	nodes := r.bootstrapRealm(3)
+	remaining, stopped := nodes[0], nodes[1:]
+	r.Repeat(time.Second, func() { remaining.Step(func(c *core.Core) { c.ObserveLinkedClock("hq", r.WallTime()) }) })
+	simulation.SetClockOffsets(30*time.Minute, nodes...)
+	r.RunFor(2 * realmclock.DefaultStepDelay)
+	simulation.CutPower(stopped...)
+	r.RunFor(time.Minute)
+	simulation.StartNodes(stopped...)
+	r.RunFor(10 * time.Second)
+	r.requireCommitTimeOffset(0)
+	for _, node := range nodes {
+		node.Step(func(c *core.Core) { require.WithinDuration(t, r.WallTime(), c.Now(), api.ClockTolerance) })
+	}
+}

@@ -247,7 +247,7 @@ func (c *Clock) BuildReport() *Report {
 	if c.isProvisional {
 		report.LowerBoundMicros, report.IsRestored = new(c.lowerBound.Read(c.monotonic).UnixMicro()), c.isRestored
 	}
-	if c.monotonic >= c.reportsLinkedUntil {
+	if !report.NeedsLinked && c.monotonic >= c.reportsLinkedUntil {
 		return report
 	}
 	for _, realm := range slices.Sorted(maps.Keys(c.linked)) {
