@@ -20,4 +20,7 @@ or the operator creates `accept-loss` in the archive. A file records that answer
 
 **Cost.** One request for each deletion. The first deletion during a cut, or against an earlier release, is up to 20 s later. After `new-archive`, such a site grows until the operator acts, and refuses appends if its disk fills.
 
+**Regression.** Headquarters showed such a site as `healthy` until its disk was full; only the site's own status and metrics had the reason. Its health now has the problem `retention_blocked`, which the same test awaits.
+Every node reports it, because the node with the uplink may not have asked. An earlier release at headquarters ignores that kind.
+
 **Open** (`TestKnownIssueCutOffSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive`). A site that gets no answer, or asks before the first upload to the new archive, still deletes. So does a standby, in its mirror of headquarters.

@@ -23,6 +23,7 @@ const (
 	healthInterval = 2 * time.Second
 	// maxTransferProblems keeps a report within the size that a link accepts.
 	maxTransferProblems = 4
+	lostEventsMessage   = "retention has stopped, because the archive has lost events that this site still has; copy the old segments back, or back up the site and create accept-loss at archive.url"
 )
 
 // HealthSource measures the local realm.
@@ -40,6 +41,8 @@ type peerHealth struct {
 	Realms map[string]*api.RealmHealth `json:"realms,omitempty"`
 	// TransferErrors has, by origin, the result of replica.Mirror.FindLinkFailure.
 	TransferErrors map[string]string `json:"transfer_errors,omitempty"`
+	// KeepsLostEvents is the result of store.Store.KeepsLostEvents.
+	KeepsLostEvents bool `json:"keeps_lost_events,omitempty"`
 }
 
 // healthExchange carries each realm's health over its uplinks, outside the log, so that it
@@ -71,6 +74,7 @@ func (h *healthExchange) run(ctx context.Context) {
 
 func (h *healthExchange) buildAnswer() peerHealth {
 	answer := peerHealth{Node: h.config.Health.MeasureNode(), Realms: map[string]*api.RealmHealth{}, TransferErrors: map[string]string{}}
+	answer.KeepsLostEvents = h.store.KeepsLostEvents()
 	for _, mirror := range h.mirrors.List() {
 		if err := mirror.FindLinkFailure(time.Now(), h.view.Load()); err != nil {
 			answer.TransferErrors[mirror.Origin] = fmt.Sprintf("%.400v", err)
@@ -122,6 +126,9 @@ func (h *healthExchange) sendReport(ctx context.Context, uplinks []*link.Link) {
 		report.Nodes = append(report.Nodes, node)
 	}
 	report.Problems = h.listTransferProblems(*h.answers.Load(), func(string) bool { return true })
+	if slices.ContainsFunc(members, func(member api.Member) bool { return (*h.answers.Load())[member.Name].KeepsLostEvents }) {
+		report.Problems = append(report.Problems, api.HealthProblem{Kind: health.RetentionBlocked, Message: lostEventsMessage})
+	}
 	message, err := json.Marshal(report)
 	if err != nil {
 		return

@@ -35,6 +35,13 @@ type upstreamLoss struct {
 	checkedAt, unansweredSince time.Time
 }
 
+// KeepsLostEvents reports whether retention keeps the own log because of errUpstreamLoss.
+// Once the floor has reached the archived mark, refreshState no longer updates that error.
+func (s *Store) KeepsLostEvents() bool {
+	view := s.machine.View()
+	return errors.Is(s.readOwnLogBlocker(), errUpstreamLoss) && view.UpstreamArchivedMark().Position > view.Floor().Position
+}
+
 func (s *Store) loadUpstreamLoss() *upstreamLoss {
 	loss := &upstreamLoss{store: s}
 	_, err := vfs.ReadFile(s.config.FS, s.buildPath(upstreamLossFile))

@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -46,8 +47,19 @@ func TestSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive(t *testing.T) {
 		})
 		require.EqualValues(t, 1, findStoredLog(status, placedSite).FirstLocalPosition)
 	}
+	waitForHealth := func(expected api.HealthState) {
+		local.WaitForStatus("hq-1", func(status api.Status) bool {
+			return len(status.Mirrors) > 0 && status.Mirrors[0].Health.State == expected
+		})
+	}
 	restartSite(store.MinRetentionBytes)
 	requireKeptEvents()
+	local.WaitForStatus("hq-1", func(status api.Status) bool {
+		return len(status.Mirrors) > 0 && slices.ContainsFunc(status.Mirrors[0].Health.Problems, func(problem api.HealthProblem) bool {
+			return problem.Kind == "retention_blocked" && strings.Contains(problem.Message, "accept-loss")
+		})
+	})
+	waitForHealth(api.HealthDegraded)
 	local.Cut(placedSite)
 	restartSite(store.MinRetentionBytes)
 	requireKeptEvents()
@@ -55,4 +67,5 @@ func TestSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive(t *testing.T) {
 	local.Heal(placedSite)
 	local.acceptLoss()
 	local.WaitForStatus(siteNode, func(status api.Status) bool { return findStoredLog(status, placedSite).FirstLocalPosition > 1 })
+	waitForHealth(api.HealthHealthy)
 }

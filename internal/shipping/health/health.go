@@ -11,8 +11,11 @@ import (
 
 const certificateWarningPeriod = 30 * 24 * time.Hour
 
-// TransferFailing is the only kind of problem that Evaluate takes from the Problems of a report.
-const TransferFailing = "transfer_failing"
+// These are the only kinds of problem that Evaluate takes from the Problems of a report.
+const (
+	TransferFailing  = "transfer_failing"
+	RetentionBlocked = "retention_blocked"
+)
 
 // nodeCheck describes the nodes for which fails is true.
 type nodeCheck struct {
@@ -60,7 +63,7 @@ func Evaluate(report api.RealmHealth, now time.Time) *api.RealmHealth {
 		addProblem(len(names) > 0, check.kind, "%s: %s", check.description, strings.Join(names, ", "))
 	}
 	for _, problem := range reported {
-		addProblem(problem.Kind == TransferFailing, TransferFailing, "%s", problem.Message)
+		addProblem(problem.Kind == TransferFailing || problem.Kind == RetentionBlocked, problem.Kind, "%s", problem.Message)
 	}
 	builds := report.Builds
 	addProblem(len(report.Forks) > 0, "fork", "forked mirrors: %s", strings.Join(report.Forks, ", "))

@@ -16,6 +16,9 @@ func TestStateAndProblemsFollowTheMeasurements(t *testing.T) {
 		"degraded certificate_expiring":     func(report *api.RealmHealth) { report.Nodes[0].CertificateExpiry = now.AddDate(0, 0, 29) },
 		"degraded disk_full":                func(report *api.RealmHealth) { report.Nodes[0].DiskFull, report.Nodes[3].DiskFull = true, true },
 		"unavailable no_majority disk_full": func(report *api.RealmHealth) { report.Nodes[0].DiskFull, report.Nodes[1].DiskFull = true, true },
+		"degraded retention_blocked": func(report *api.RealmHealth) {
+			report.Problems = []api.HealthProblem{{Kind: "unknown"}, {Kind: RetentionBlocked}}
+		},
 		"degraded fork clock": func(report *api.RealmHealth) {
 			report.Forks, report.ClockOffset = []string{"hq"}, api.Duration(time.Hour)
 		},
