@@ -24,3 +24,6 @@ or the operator creates `accept-loss` in the archive. A file records that answer
 Every node reports it, because the node with the uplink may not have asked. An earlier release at headquarters ignores that kind.
 
 **Open** (`TestKnownIssueCutOffSiteKeepsTheEventsThatHeadquartersHasLostWithItsArchive`). A site that gets no answer, or asks before the first upload to the new archive, still deletes. So does a standby, in its mirror of headquarters.
+
+**Open** (`TestKnownIssueLossIsReportedForAReplicaThatLacksAnEarlierSegment`). The check sees only the ranges that `new-archive` has recorded as lost, not a segment that a replica lacks before its last one.
+A request for each segment above the site's floor was considered and not built: thousands would exceed the timeout of the check, after which the site deletes even a recorded loss. A fix needs a check that resumes, or the end of the planned deletion in the request.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"io/fs"
 	"math"
 	"strings"
 	"testing"
@@ -130,4 +131,22 @@ func TestLossIsReportedOnlyAboveTheFloorOfAnotherRealmUntilItIsAccepted(t *testi
 	requireLoss(lostEnd, false)
 	require.NoError(t, f.store.Create(t.Context(), AcceptLossKey, nil))
 	requireLoss(0, false)
+}
+
+func TestKnownIssueLossIsReportedForAReplicaThatLacksAnEarlierSegment(t *testing.T) {
+	t.Parallel()
+	f := newSensorFixture(t, 2201)
+	writer := f.newWriter()
+	deleted := f.archiveAndRecord(writer, 1100).Catalog
+	f.archiveAndRecord(writer, 2200)
+	f.deleteSegmentAndPage(deleted.lastKey)
+	f.startNewArchive(f.store, deleted.End.Position, 2201)
+
+	reader := f.newReader(0, false)
+	segment, err := reader.FindSegment(f.inherited, deleted.End.Position)
+	require.NoError(t, err)
+	require.ErrorIs(t, reader.verifyEvents(segment), fs.ErrNotExist)
+	hasLoss, err := reader.HasUnacceptedLoss(f.inherited, 0)
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, hasLoss, "the loss check reads only catalog pages, so a site deletes the last copy of a missing segment")
 }
