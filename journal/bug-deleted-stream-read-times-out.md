@@ -11,4 +11,7 @@ Reading in growing batches was rejected by reasoning: each batch costs a round t
 
 **Test.** `TestPageOfDeletedEventsEndsAtItsDeadline` fails without the deadline.
 
-**Cost.** More pages. The total download is unchanged. A running request for one block is not canceled, and a filtered replay has no such deadline.
+**Cost.** More pages. The total download is unchanged. A running request for one block is not canceled.
+
+**Filtered replays** had the same fault: 250 matches took 22 s in one page, and now take 7 pages of 3.1 s. `TestFilteredReplayOfDeletedEventsEndsItsPageAtTheLoadTimeout` fails without that timeout.
+It starts after the search for matches, because a search that outlasted it would be repeated for each event. So the search is not bounded, and a merged page can take 3 s for each read of an origin.

@@ -20,7 +20,7 @@ const (
 	// recheckInterval is how often a waiting read checks that this node can still
 	// answer, so that a subscription leaves a node that is cut off.
 	recheckInterval = 5 * time.Second
-	// maxUplinkPageDuration ends a client's page of deleted events of a stream, each of which can cost the download of a block.
+	// maxUplinkPageDuration ends a client's page of deleted events of a stream or a filter, each of which can cost the download of a block.
 	maxUplinkPageDuration = 3 * time.Second
 	// A read with a lower limit, or fewer remaining events, is live work.
 	minBackgroundPageEvents = 500
@@ -91,6 +91,9 @@ func (s *Store) ReadEvents(ctx context.Context, request api.ReadEventsRequest) (
 // readEventPage schedules a client's long page as background work if it is far from the end of its replay.
 // Each match of a filter can cost the decoding of a block, so a filtered subscription gets short pages.
 func (s *Store) readEventPage(ctx context.Context, view *machine.View, request api.ReadEventsRequest) (page api.EventPage, err error) {
+	if budget.ClientFrom(ctx) != nil && view.ReadsThroughUplink() && (request.Filter.StreamPrefix != "" || len(request.Filter.Types) > 0) {
+		view = view.WithLoadTimeout(maxUplinkPageDuration)
+	}
 	readPage := func() (byteCount int, err error) {
 		err = budget.ReadRepeatablePage(ctx, request.Limit, func(limit budget.PageLimit) (_ int, err error) {
 			request.Limit = limit.MaxItems

@@ -2,6 +2,8 @@ package indexedlog
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -24,6 +26,9 @@ type RangeRequest struct {
 	MaxBytes int
 	// Concurrency bounds the goroutines that decode the events. It defaults to the read concurrency of the log.
 	Concurrency int
+	// LoadTimeout, unless it is 0, ends the page before the next event that needs a remote block. The page has at least one match.
+	// It starts after the search for matches, which the next page would otherwise repeat for few events.
+	LoadTimeout time.Duration
 }
 
 // RangePage is one page of a range. It may be short or empty although Done is false.
@@ -34,6 +39,8 @@ type RangePage struct {
 	Next api.Position
 	// Done is true if the whole range was examined.
 	Done bool
+	// IsTimedOut is true if LoadTimeout has ended the page.
+	IsTimedOut bool
 }
 
 // ReadRange returns one page of a range.
@@ -70,7 +77,7 @@ func (l *Log) readRangePage(request RangeRequest) (RangePage, error) {
 	}
 	positions, err := l.findMatches(&query)
 	if err == nil {
-		page.Events, err = l.loadEvents(positions[:min(len(positions), query.MaxPositions)], cmp.Or(request.MaxBytes, api.MaxPageBytes), cmp.Or(request.Concurrency, l.readConcurrency))
+		page.Events, page.IsTimedOut, err = l.loadMatches(positions[:min(len(positions), query.MaxPositions)], &request)
 	}
 	switch {
 	case err != nil:
@@ -86,6 +93,21 @@ func (l *Log) readRangePage(request RangeRequest) (RangePage, error) {
 		l.startReadAhead(page.Events, l.ReadableEnd(), len(page.Events) < len(positions))
 	}
 	return page, nil
+}
+
+// loadMatches returns the leading events at positions, within the limits of request.
+func (l *Log) loadMatches(positions []api.Position, request *RangeRequest) (_ []api.Event, isTimedOut bool, _ error) {
+	var deadline <-chan struct{}
+	if request.LoadTimeout != 0 && len(positions) > 1 {
+		ctx, cancel := context.WithTimeout(context.Background(), request.LoadTimeout)
+		defer cancel()
+		deadline = ctx.Done()
+	}
+	events, err := l.loadEventsUntil(deadline, positions, cmp.Or(request.MaxBytes, api.MaxPageBytes), cmp.Or(request.Concurrency, l.readConcurrency))
+	if errors.Is(err, errDeadlineReached) {
+		return events, true, nil
+	}
+	return events, false, err
 }
 
 func (l *Log) narrowToTimes(query *index.Query, filter api.Filter) error {

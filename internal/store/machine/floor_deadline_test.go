@@ -11,13 +11,13 @@ import (
 	"github.com/kolvana/realmlog/internal/store/machine/machinetest"
 )
 
-func TestPageOfDeletedEventsEndsAtItsDeadline(t *testing.T) {
-	const stream, eventCount = "site/rare", 20
-	uplink, requestCount := machinetest.NewRealm(t, "hq", 0), 0
+// openSiteWithDeletedStream returns a site that has deleted eventCount events of stream, each in another block. It counts its uplink requests in requestCount.
+func openSiteWithDeletedStream(t *testing.T, stream string, eventCount int, requestCount *int) *machinetest.Node {
+	uplink := machinetest.NewRealm(t, "hq", 0)
 	site := machinetest.Open(t, machine.Config{
 		Realm: "site", Resources: indexedlog.NewResources(indexedlog.ResourceOptions{SegmentBytes: 1, ReadConcurrency: 1}),
 		CallUplink: func(request []byte) ([]byte, error) {
-			requestCount++
+			*requestCount++
 			return uplink.View().ServeUplinkRequest(request, func(string) error { return nil })
 		},
 	})
@@ -29,7 +29,46 @@ func TestPageOfDeletedEventsEndsAtItsDeadline(t *testing.T) {
 	site.AppendEvents("event", 600)
 	require.NoError(t, site.RaiseFloor(uplink.ReadablePosition("site")))
 	require.NoError(t, site.DeleteFiles())
+	return site
+}
 
+func TestFilteredReplayOfDeletedEventsEndsItsPageAtTheLoadTimeout(t *testing.T) {
+	const stream, eventCount = "site/rare", 20
+	for _, request := range []api.ReadEventsRequest{{}, {Backward: true}, {Realm: "site"}, {Realm: "site", Backward: true}} {
+		requestCount := 0
+		site := openSiteWithDeletedStream(t, stream, eventCount, &requestCount)
+		// The merged order also gets a mirror and a local match.
+		other := machinetest.NewRealm(t, "other", 0)
+		other.AppendEvents("event", 5)
+		site.Mirror(other, other.View().Position())
+		require.Empty(t, tryAppend(site, stream, "local", false))
+		request.Filter.StreamPrefix = stream
+		readAll := func(view *machine.View, request api.ReadEventsRequest) (events []api.Event, maxPageEvents int) {
+			for range 10 * eventCount {
+				page, err := view.ReadEvents(request)
+				require.NoError(t, err)
+				events, maxPageEvents = append(events, page.Events...), max(maxPageEvents, len(page.Events))
+				if page.End {
+					return events, maxPageEvents
+				}
+				request.Advance(page)
+			}
+			require.FailNow(t, "the replay does not reach its end")
+			return nil, 0
+		}
+		// A negative timeout has expired before the first load.
+		actual, maxPageEvents := readAll(site.View().WithLoadTimeout(-1), request)
+		require.LessOrEqual(t, maxPageEvents, 2)
+		expected, _ := readAll(site.View(), request)
+		require.Len(t, expected, eventCount+1)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestPageOfDeletedEventsEndsAtItsDeadline(t *testing.T) {
+	const stream, eventCount = "site/rare", 20
+	requestCount := 0
+	site := openSiteWithDeletedStream(t, stream, eventCount, &requestCount)
 	deadline := make(chan struct{})
 	close(deadline)
 	view := site.View().WithStreamDeadline(deadline)

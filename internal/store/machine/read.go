@@ -3,6 +3,7 @@ package machine
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kolvana/realmlog/api"
 	"github.com/kolvana/realmlog/internal/event"
@@ -135,6 +136,13 @@ func (v *View) WithStreamDeadline(deadline <-chan struct{}) *View {
 	return &limited
 }
 
+// WithLoadTimeout returns a copy of v whose replays have timeout as their indexedlog.RangeRequest.LoadTimeout.
+func (v *View) WithLoadTimeout(timeout time.Duration) *View {
+	limited := *v
+	limited.loadTimeout = timeout
+	return &limited
+}
+
 func (v *View) readStreamPage(request api.ReadStreamRequest, maxBytes int) (api.StreamPage, error) {
 	page := api.StreamPage{LastVersion: api.NoStream}
 	found, err := v.openStream(&request)
@@ -260,6 +268,8 @@ type scan struct {
 	hasPlaceholders bool
 	// concurrency is indexedlog.RangeRequest.Concurrency.
 	concurrency int
+	// isTimedOut is the indexedlog.RangePage.IsTimedOut of the last read.
+	isTimedOut bool
 }
 
 func (s *scan) isDone() bool { return s.first > s.last }
@@ -279,8 +289,9 @@ func (s *scan) read(maxEvents, maxBytes int) ([]api.Event, error) {
 	filter := s.request.Filter.ResolveFor(s.realm)
 	page, err := s.readTimeRange(indexedlog.RangeRequest{
 		First: s.first, Last: last, Backward: s.request.Backward,
-		Filter: filter, MaxEvents: maxEvents, MaxBytes: maxBytes, Concurrency: s.concurrency,
+		Filter: filter, MaxEvents: maxEvents, MaxBytes: maxBytes, Concurrency: s.concurrency, LoadTimeout: s.view.loadTimeout,
 	})
+	s.isTimedOut = page.IsTimedOut
 	switch {
 	case err != nil:
 		return nil, err

@@ -182,6 +182,8 @@ func (m *merger) fillPage() error {
 		input := m.inputs[0]
 		if len(input.matches) > 0 {
 			m.takeSpan(input)
+		} else if input.isTimedOut && len(m.events) > 0 {
+			return nil
 		} else if err := m.readChunk(input); err != nil {
 			return err
 		} else if len(input.matches) == 0 && !input.isDone() {

@@ -36,6 +36,8 @@ type View struct {
 	usesRemoteMirrors bool
 	// streamDeadline is set by WithStreamDeadline.
 	streamDeadline <-chan struct{}
+	// loadTimeout is set by WithLoadTimeout.
+	loadTimeout time.Duration
 }
 
 // Position returns the end of the own log.
