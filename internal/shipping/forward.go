@@ -93,11 +93,11 @@ func (f *forwarder) runAdmitted(ctx context.Context, realm string, byteCount int
 	return run(ctx)
 }
 
-// routeThroughRealm is routeRequest, which a peer repeats if this node knows no route and lacks reports that the peer has.
+// routeThroughRealm is routeRequest, which a peer runs instead if plan.View.FindRelayPeer returns one.
 func (f *forwarder) routeThroughRealm(ctx context.Context, request plan.ForwardRequest) forwardResponse {
 	view := f.view.Load()
-	if routes, _ := view.ChooseRoutes(&f.policy, &request); len(routes) == 0 && f.store.FormatVersion() >= format.V2 {
-		if peer := view.FindBetterConnectedPeer(); peer != "" {
+	if routes, _ := view.ChooseRoutes(&f.policy, &request); f.store.FormatVersion() >= format.V2 {
+		if peer := view.FindRelayPeer(routes); peer != "" {
 			request.Link = plan.LinkID{}
 			return f.sendRequest(ctx, peer, request)
 		}

@@ -73,6 +73,25 @@ func (v *View) ChooseRoutes(policy *Policy, request *ForwardRequest) (routes []C
 	return routes, complete
 }
 
+// FindRelayPeer returns the peer that should route an append for which this node has routes, or "" if this node should.
+func (v *View) FindRelayPeer(routes []CarriedLink) string {
+	if len(routes) == 0 {
+		return v.FindBetterConnectedPeer()
+	}
+	carrier := v.FindReport(routes[0].Node)
+	if !carrier.lacksReportOf(v.Local.Node) {
+		return ""
+	}
+	for _, peer := range v.Reports {
+		if peer.HasQuorum && !peer.lacksReportOf(v.Local.Node) && !peer.lacksReportOf(carrier.Node) && !carrier.lacksReportOf(peer.Node) {
+			return peer.Node
+		}
+	}
+	return ""
+}
+
+func (r *Report) lacksReportOf(node string) bool { return slices.Contains(r.Unreachable, node) }
+
 // FindBetterConnectedPeer returns the peer that hears from the most members that this node does not, and so may know further links. It returns "" if none does.
 func (v *View) FindBetterConnectedPeer() (peer string) {
 	highestCount := 0
@@ -100,10 +119,10 @@ func (v *View) FindForwardLink(realm string) (best CarriedLink, found bool) {
 	return best, found
 }
 
-// CanForwardThrough reports whether node has a majority and, unless id is zero, still carries the link id to a node that has one.
+// CanForwardThrough reports whether node has a majority, hears this node and, unless id is zero, still carries the link id to a node that has one.
 func (v *View) CanForwardThrough(node string, id LinkID) bool {
 	report := v.FindReport(node)
-	return report != nil && report.HasQuorum &&
+	return report != nil && report.HasQuorum && !report.lacksReportOf(v.Local.Node) &&
 		(id == LinkID{} || slices.ContainsFunc(report.Links, func(link LinkReport) bool { return link.LinkID == id && !link.Degraded }))
 }
 
