@@ -34,3 +34,8 @@ In the two slow runs after, the machine's cores waited 15 and 18 s for its host,
 | `bench catchup --sites 4 --events 1000000`, seconds | 3.6, 3.8, 7.0 | 6.7, 6.5, 4.8 |
 
 The catch-up's median is 2.7 s higher, within the earlier range. Earlier runs of one commit have ranged from 2.4 to 7.5 s, so three runs cannot exclude a cost.
+
+## The timer of forwarded appends, and the checks of the archive
+
+2644ca7 against e1bc7b8, three alternating runs of the same catch-up: 5.0, 5.8 and 2.7 s before, and 7.0, 2.7 and 3.0 s after. In the run of 7.0 s, the cores waited 16 s for the host.
+The p99 of forwarded appends was 8.8, 8.0 and 12.2 ms before; after, it was 8.1 ms in the only run whose output kept that figure. The figures of `bench append` were cut off too.
