@@ -14,6 +14,7 @@ however long the gap, unless a linked realm contradicts them. The mark is an opt
 The same tester then set the only site's clock 2 h back: the restored headquarters continued from its last event, 10 days earlier. It now continues from
 the earliest contradicting clock. That is still 2 h off in this case, since one realm against one cannot show whose clocks are wrong. It is a known issue,
 and that script still shows it. We kept the fix: the old bug needed only new machines without NTP, and its commit times stayed wrong after the correction.
+A third tester restarted a site within 5 minutes of its restore, on clocks a year ahead. The mark lifted the limit of 30 days for that new outage too; it now does so only for the gap.
 
 **Options left out.** A refusal in `restore` has no second clock to compare with when it reads a file. The commit time is not used if it is
 later than plausible system clocks: after a corrected error it stays in the future, and the realm would fire early ticks at each restore.

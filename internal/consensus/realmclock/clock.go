@@ -113,7 +113,8 @@ func (c *Clock) Start(lastLogTime time.Time, gap Gap) {
 	c.lowerBound, c.acceptedSince = NewOffset(lastLogTime, c.monotonic), c.monotonic
 	c.accepted = c.lowerBound
 	gapMicros := Offset(gap.To - gap.From)
-	if gap.isRecent(lastLogTime.UnixMicro(), c.stepDelay) && (gap.IsRestore || c.isWithinOutage(maxPlausibleOutage-gapMicros.Sub(0))) {
+	followsRestore := gap.IsRestore && c.median.Sub(c.lowerBound) <= maxPlausibleOutage
+	if gap.isRecent(lastLogTime.UnixMicro(), c.stepDelay) && (followsRestore || c.isWithinOutage(maxPlausibleOutage-gapMicros.Sub(0))) {
 		c.lowerBound, c.isRestored = c.lowerBound-gapMicros, gap.IsRestore
 	}
 	c.Update(c.monotonic, c.median)

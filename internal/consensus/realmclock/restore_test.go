@@ -42,6 +42,14 @@ func TestRestoredClockFollowsTheSystemClocksUnlessALinkedRealmContradictsThem(t 
 	}
 }
 
+func TestRestartSoonAfterARestoreAcceptsNoImplausibleOutage(t *testing.T) {
+	now := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
+	clock := New(DefaultStepDelay)
+	clock.Update(0, NewOffset(now.AddDate(1, 0, 0), 0))
+	clock.Start(ChooseRestoredTime(now.Add(-24*time.Hour), now, true))
+	require.Equal(t, now, clock.Accepted().Read(0))
+}
+
 func TestKnownIssueRestoredRealmKeepsCorrectClocksAgainstOneSlowLinkedRealm(t *testing.T) {
 	now := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
 	clock, median := New(DefaultStepDelay), NewOffset(now, 0)
