@@ -33,3 +33,7 @@ Using the replaced instance was rejected without being built: the site has impor
 - Such a run has no `checked_position`, so each earlier report of a lost optional input counted as an arrival, and it was rebuilt without end. Its own position now counts (`TestLostInputOfARetiredRealmIsOmittedOnceByARunWithOutdatedInputs`).
 - An earlier release ignores `has_outdated_inputs`, so its fold gives the failure to the wants. That state is valid, loads from a checkpoint and converges once the wants end (`TestFoldOfAnEarlierReleaseStaysValidAfterARunWithOutdatedInputs`).
   If such a node becomes the leader meanwhile, those wants fail.
+
+**A regression of the rule for reported inputs.** An independent model tester built the failed input that a run with outdated inputs had reported. The partition still waited
+for the heal, because the fold keeps that failure and nothing marked the partition dirty. The scheduler now checks for a repair every 2 s;
+`TestRunWithOutdatedInputsIsRepeatedOnceItsFailedReportedInputIsBuilt` fails without that, and the tester's script passes.

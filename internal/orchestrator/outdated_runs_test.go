@@ -44,6 +44,33 @@ func TestInputThatARunWithOutdatedInputsHasReportedFailsNoWant(t *testing.T) {
 	}
 }
 
+func TestRunWithOutdatedInputsIsRepeatedOnceItsFailedReportedInputIsBuilt(t *testing.T) {
+	runWithScheduledRemoteConsumer(t, func(t *testing.T, _, site *testRealm, setLinkState func(bool)) {
+		const name, input = "site/forecast/0002", "site/extra"
+		var isRepaired atomic.Bool
+		site.applyJobs(newJob("extra"))
+		setLinkState(false)
+		site.setBehavior(func(run *model.RunScheduled) (time.Duration, model.RunOutcome) {
+			switch {
+			case run.Partition == input && !isRepaired.Load():
+				return time.Second, model.NewRunFailure(model.ReasonExitStatus, "exit status 1")
+			case run.Partition == name && !slices.Contains(run.DiscoveredInputs, input):
+				return time.Second, model.RunOutcome{State: api.RunFailed, Reason: model.ReasonMissingInputs, Missing: []string{input}}
+			}
+			return time.Second, success
+		})
+		site.appendReading("sensor/late", "{}")
+		advanceTime(4 * time.Minute)
+		site.requireRunCount(input, 3)
+		site.requireRunCount(name, 1)
+		isRepaired.Store(true)
+		site.build(input)
+		advanceTime(30 * time.Second)
+		require.Equal(t, api.PartitionBuilt, site.getPartition(name).State)
+		setLinkState(true)
+	})
+}
+
 func TestLostInputOfARetiredRealmIsOmittedOnceByARunWithOutdatedInputs(t *testing.T) {
 	runWithLostOptionalInput(t, func(_ *testing.T, hq, _ *testRealm, isLinkUp *atomic.Bool) {
 		const name = "hq/report/1/new"

@@ -23,13 +23,9 @@ func (s *Scheduler) findInputFailure(target *model.Target, input string) (failur
 	if !found {
 		return failure, false, nil
 	}
-	history, isCached := s.failureHistories[input]
-	if !isCached {
-		var err error
-		if history, err = s.readFailureHistory(failure); err != nil {
-			return failure, false, err
-		}
-		s.failureHistories[input] = history
+	history, err := s.loadFailureHistory(input, failure)
+	if err != nil {
+		return failure, false, err
 	}
 	if history.runPosition > 0 {
 		index := slices.IndexFunc(target.Wants, func(want *model.Want) bool { return want.Position > history.runPosition && want.NeedsCurrentInstance() })
@@ -42,6 +38,17 @@ func (s *Scheduler) findInputFailure(target *model.Target, input string) (failur
 		failure.Position = min(failure.Position, rebuild.Position)
 	}
 	return failure, !history.isRepaired && target.Wants[0].Position < failure.Position, nil
+}
+
+// loadFailureHistory is readFailureHistory with the cache of the round.
+func (s *Scheduler) loadFailureHistory(input string, failure model.InputFailure) (history failureHistory, err error) {
+	history, isCached := s.failureHistories[input]
+	if !isCached {
+		if history, err = s.readFailureHistory(failure); err == nil {
+			s.failureHistories[input] = history
+		}
+	}
+	return history, err
 }
 
 func (s *Scheduler) readFailureHistory(failure model.InputFailure) (history failureHistory, err error) {
@@ -82,11 +89,19 @@ func (s *Scheduler) resumeFailedWant(batch *model.Batch, name string) {
 // name has reported them. They may follow from those inputs, so the partition then needs current ones, with which its job reports them again.
 func (s *Scheduler) listDiscoveredInputs(name string, target *model.Target) (inputs []string, needsCurrentInputs bool, _ error) {
 	inputs = s.state.ListDiscoveredInputs(target)
-	hasFailed := func(input string) bool {
-		_, found := s.state.FindInputFailure(target, input)
-		return found
+	failed := map[string]bool{}
+	for _, input := range inputs {
+		if failure, found := s.state.FindInputFailure(target, input); found && s.state.HasRemoteInputs {
+			history, err := s.loadFailureHistory(input, failure)
+			if err != nil {
+				return nil, false, err
+			}
+			if !history.isRepaired {
+				failed[input] = true
+			}
+		}
 	}
-	if !s.state.HasRemoteInputs || !slices.ContainsFunc(inputs, hasFailed) {
+	if len(failed) == 0 {
 		return inputs, false, nil
 	}
 	head, err := s.readHead(name)
@@ -97,5 +112,7 @@ func (s *Scheduler) listDiscoveredInputs(name string, target *model.Target) (inp
 	if !run.HasOutdatedInputs || head.State != api.PartitionMissing {
 		return inputs, false, err
 	}
-	return slices.DeleteFunc(inputs, hasFailed), true, nil
+	// The partition does not wait for these inputs, so their repair would not mark it dirty.
+	s.timers.putUnlessLater(name, s.environment.RealmTime.Add(optionalInputPollInterval))
+	return slices.DeleteFunc(inputs, func(input string) bool { return failed[input] }), true, nil
 }
