@@ -11,8 +11,8 @@ import (
 	"github.com/kolvana/realmlog/test/harness"
 )
 
+// The test is not parallel, because it has a deadline.
 func TestNodeForwardsAlthoughTheNodeWithTheLinkDoesNotHearIt(t *testing.T) {
-	t.Parallel()
 	site := fleet.FormatSiteName(1)
 	local := harness.Start(t, harness.Options{Shape: harness.Shape{Sites: 1, Nodes: 1, HQNodes: 5}, ProxyPeers: true})
 	nodes := listNodesByRole(t, local, fleet.HQ, site)
