@@ -69,6 +69,16 @@ func TestServiceResumesDuringLastingFaults(t *testing.T) {
 	}
 }
 
+// The delay depends on a race, so its absence is no failure. Lost events and crashes are.
+func TestKnownIssueBuildsResumeInTimeWhileTheLeaderAndTheLinkNodeLoseLargeMessages(t *testing.T) {
+	fault := lastingFaults[slices.IndexFunc(lastingFaults, func(fault lastingFault) bool { return fault.name == "lost_large_messages" })]
+	if err := runLastingFault(t, fault, []int{0, 1}, fleet.FormatSiteName(1), fleet.HQ); err != nil {
+		t.Logf("expected failure: %v", err)
+	} else {
+		t.Log("the delay did not exceed its limit in this run")
+	}
+}
+
 // runLastingFault injects fault into the nodes of faultyRealm that have nodeIndexes in listNodesByRole.
 // It returns the interruptions that exceed their limits. Any other violation fails t.
 func runLastingFault(t *testing.T, fault lastingFault, nodeIndexes []int, faultyRealm, linkedRealm string) (interruptions error) {
